@@ -1,0 +1,21 @@
+cmake_minimum_required(VERSION 3.25)
+project(cuelock VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+
+enable_testing()
+include(cmake/dependencies.cmake)
+include(cmake/components.cmake)
+
+# A component depends only on components listed before it.
+foreach(component
+    base model wire timeline storage clock feed consensus sequencer voter player sink
+    media config runtime control daemon client verify rehearsal cli)
+  add_subdirectory(src/${component})
+endforeach()
+add_subdirectory(sim)

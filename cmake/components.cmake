@@ -1,0 +1,23 @@
+add_custom_target(unit_tests)
+
+# Defines the library cuelock_<name> from the sources under the current directory, and the test
+# program <name>_test from tests/unit/<name>/.
+function(cuelock_add_component name)
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS;TEST_DEPENDS")
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  add_library(cuelock_${name} STATIC ${sources})
+  target_include_directories(cuelock_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(cuelock_${name} PUBLIC ${argument_DEPENDS})
+
+  file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cpp)
+  if(test_sources)
+    add_executable(${name}_test EXCLUDE_FROM_ALL ${test_sources})
+    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests/unit)
+    target_link_libraries(${name}_test PRIVATE
+      cuelock_${name} ${argument_TEST_DEPENDS} GTest::gmock GTest::gtest_main rapidcheck)
+    add_test(NAME ${name} COMMAND ${name}_test)
+    set_tests_properties(${name} PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
+    add_dependencies(unit_tests ${name}_test)
+  endif()
+endfunction()

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+namespace cuelock {
+
+/// XXH3-64. It detects accidents, not forgery.
+[[nodiscard]] std::uint64_t hash_bytes(std::string_view bytes, std::uint64_t seed = 0);
+
+/// XXH3-64 of `words` as consecutive little-endian 64-bit integers.
+[[nodiscard]] std::uint64_t hash_words(std::span<const std::uint64_t> words);
+
+}  // namespace cuelock

@@ -1,0 +1,1 @@
+cuelock_add_component(model DEPENDS cuelock_base)

@@ -1,0 +1,51 @@
+#include "model/log.h"
+
+#include "base/invariant.h"
+
+namespace cuelock {
+namespace {
+
+/// An upper bound on the encoding of an entry's term, flag and lengths.
+constexpr std::size_t kEntryOverheadBytes = 14;
+
+}  // namespace
+
+LogSlice Log::copy_slice(LogIndex after, LogIndex last) const {
+  CUELOCK_INVARIANT(after <= last && last <= get_last_index());
+  return {get_position(after), {entries_.begin() + after.value, entries_.begin() + last.value}};
+}
+
+std::vector<LogSlice> Log::copy_train(LogIndex after, LogIndex last) const {
+  std::vector<LogSlice> train;
+  while (train.empty() || (after < last && train.size() < kMaxTrainLength)) {
+    auto end = after;
+    for (std::size_t byte_count = 0; end < last; ++end) {
+      byte_count += get_entry(end + 1).payload->size() + kEntryOverheadBytes;
+      if (byte_count > kDatagramPayloadBudget && end > after) break;
+    }
+    train.push_back(copy_slice(after, end));
+    after = end;
+  }
+  return train;
+}
+
+std::optional<LogIndex> Log::find_conflict(const LogSlice& slice) const {
+  auto index = slice.previous.index;
+  for (const auto& entry : slice.entries) {
+    if (++index > get_last_index()) break;
+    if (get_entry(index).term != entry.term) return index;
+  }
+  return std::nullopt;
+}
+
+void Log::merge_slice(const LogSlice& slice) {
+  CUELOCK_INVARIANT(contains(slice.previous));
+  if (const auto conflict = find_conflict(slice)) {
+    entries_.resize(static_cast<std::size_t>(conflict->value - 1));
+  }
+  if (const auto missing_count = slice.get_last_index() - get_last_index(); missing_count > 0) {
+    entries_.insert(entries_.end(), slice.entries.end() - missing_count, slice.entries.end());
+  }
+}
+
+}  // namespace cuelock

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <compare>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace cuelock {
+
+/// Identifies an entry and, by Raft's log matching property, every entry before it. The order is
+/// Raft's "more up to date".
+struct LogPosition {
+  Term term;
+  LogIndex index;
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+/// Consensus, storage and the feed copy entries without decoding them.
+struct LogEntry {
+  Term term;
+  /// Players must hold this entry and the sink must release it. Other entries wake no player.
+  bool timed = false;
+  /// An encoded Operation; see wire/operation_codec.h.
+  std::shared_ptr<const std::string> payload;
+};
+
+/// Consecutive entries that follow `previous`.
+struct LogSlice {
+  LogPosition previous;
+  std::vector<LogEntry> entries;
+
+  [[nodiscard]] LogIndex get_last_index() const { return previous.index + std::ssize(entries); }
+};
+
+class Log {
+ public:
+  [[nodiscard]] LogIndex get_last_index() const { return LogIndex(entries_.size()); }
+  [[nodiscard]] LogPosition get_last_position() const { return get_position(get_last_index()); }
+  [[nodiscard]] const LogEntry& get_entry(LogIndex index) const {
+    return entries_.at(static_cast<std::size_t>(index.value - 1));
+  }
+  [[nodiscard]] LogPosition get_position(LogIndex index) const {
+    return {index == LogIndex() ? Term() : get_entry(index).term, index};
+  }
+  [[nodiscard]] bool contains(LogPosition position) const {
+    return position.index <= get_last_index() && get_position(position.index) == position;
+  }
+
+  /// The entries in (`after`, `last`].
+  [[nodiscard]] LogSlice copy_slice(LogIndex after, LogIndex last) const;
+  /// A prefix of the entries in (`after`, `last`], as at most kMaxTrainLength slices that each
+  /// fit one datagram or hold one entry. An empty range gives one empty slice.
+  [[nodiscard]] std::vector<LogSlice> copy_train(LogIndex after, LogIndex last) const;
+
+  /// The first index at which this log and `slice` have entries of different terms.
+  [[nodiscard]] std::optional<LogIndex> find_conflict(const LogSlice& slice) const;
+  /// Removes the suffix that conflicts with `slice` and appends the missing entries. Requires
+  /// `contains(slice.previous)`.
+  void merge_slice(const LogSlice& slice);
+  void append_entry(LogEntry entry) { entries_.push_back(std::move(entry)); }
+
+ private:
+  std::deque<LogEntry> entries_;
+};
+
+/// Payload bytes that fit one 1,500-byte packet beside the headers of any message.
+inline constexpr std::size_t kDatagramPayloadBudget = 1280;
+/// Datagrams sent to one node without waiting for it. They fit Linux's default socket buffer.
+inline constexpr std::size_t kMaxTrainLength = 40;
+
+}  // namespace cuelock

@@ -1,0 +1,200 @@
+#pragma once
+
+// Every message may be lost, duplicated, delayed or reordered. Most carry state, not events, so
+// that repeating the latest one repairs any loss.
+
+#include <compare>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "model/frame_record.h"
+#include "model/log.h"
+#include "model/operation.h"
+#include "model/status.h"
+
+namespace cuelock {
+
+// Consensus: voter to voter.
+
+struct VoteRequest {
+  /// In a pre-vote, the candidate's current term.
+  Term term;
+  LogPosition last_position;
+  bool pre_vote = false;
+};
+
+struct VoteReply {
+  Term term;
+  /// The incarnation that asked. A vote does not carry over to a restarted candidate.
+  Incarnation candidate;
+  bool pre_vote = false;
+  bool granted = false;
+  Standing standing = Standing::kEmpty;
+};
+
+/// The sequencer's state, carried to the followers by Raft's heartbeats.
+struct LeaderNotice {
+  LogPosition release;
+  bool accepting = false;
+  bool operator==(const LeaderNotice&) const = default;
+};
+
+struct AppendRequest {
+  Term term;
+  LogSlice slice;
+  LogIndex commit_index;
+  /// The Readmit entry of the receiver, if it has one in this term.
+  LogIndex readmit_index;
+  Incarnation readmit_incarnation;
+  VoterSet healthy_voters;
+  LeaderNotice notice;
+};
+
+struct AppendReply {
+  Term term;
+  /// The sender's log matches the leader's up to `received_index`, and is synced up to
+  /// `durable_index`.
+  LogIndex received_index;
+  LogIndex durable_index;
+  /// Set if a slice did not attach to the sender's log: the leader resends from after this index.
+  std::optional<LogIndex> resend_after;
+  Standing standing = Standing::kEmpty;
+  Duration sync_duration{};
+};
+
+/// Asks the receiver to start an election at once.
+struct Handover {
+  Term term;
+};
+
+struct ReceivedRequest {
+  Request request;
+  ShowFrame received_frame;
+};
+
+/// Requests for the leader to stamp. There is no reply: the sender reads the outcomes in its log.
+struct ForwardedRequests {
+  std::vector<ReceivedRequest> requests;
+};
+
+// Release: leader and sink, directly or through another voter.
+
+struct Round {
+  Term term;
+  std::int64_t counter = 0;
+  auto operator<=>(const Round&) const = default;
+};
+
+/// Opens `round` and, once `sink_incarnation` is set, permits that incarnation of the sink to
+/// release any index from `reschedule_index` to `limit`.
+struct ReleaseRequest {
+  NodeId leader;
+  Round round;
+  Incarnation sink_incarnation;
+  LogIndex reschedule_index;
+  /// The last committed timed entry.
+  LogPosition limit;
+  /// `last_index` of the last committed Outcome. The sink may forget results up to it.
+  LogIndex decided_index;
+  SurfaceSet out_of_service;
+  VoterSet healthy_voters;
+
+  bool operator==(const ReleaseRequest&) const = default;
+};
+
+struct ReleaseReport {
+  /// The sink ignores every round below this one.
+  Round round;
+  Incarnation sink_incarnation;
+  ShowTime clock_era;
+  bool presenting = false;
+  LogPosition release;
+  /// The results above the request's `decided_index`.
+  Outcome outcome;
+  SurfaceSet dark_surfaces;
+
+  bool operator==(const ReleaseReport&) const = default;
+};
+
+/// From the sink to every voter, periodically and on change.
+struct SinkStatus {
+  LogPosition release;
+  /// The highest term that the sink has seen.
+  Term term;
+  bool presenting = false;
+  bool frame_log_failing = false;
+  std::vector<SurfaceStatus> surfaces;
+
+  bool operator==(const SinkStatus&) const = default;
+};
+
+// Feed: any node to any node.
+
+/// Entries, or with an empty slice an announcement of `target` and `release`.
+struct FeedUpdate {
+  LogSlice slice;
+  /// A position in the sender's log. A receiver that is behind it fetches the difference.
+  LogPosition target;
+  LogPosition release;
+  /// Another slice of the same train follows.
+  bool continued = false;
+};
+
+struct FetchRequest {
+  /// Positions in the sender's log, its last one first. The reply starts after the first that the
+  /// receiver has too.
+  std::vector<LogPosition> positions;
+};
+
+// Playback: player and sink.
+
+struct PlayerReport {
+  /// The player has the entries up to here, and the first media frame of the imminent cues.
+  LogPosition held;
+  LogPosition release;
+  /// Every frame after this one will be rendered with `release`.
+  ShowFrame rendered_frame;
+};
+
+/// The sink's answer to a record with an invalid epoch.
+struct Tally {
+  Fence fence;
+};
+
+/// The sink has no good record for `frame` yet and asks for it again.
+struct RecordRequest {
+  ShowFrame frame;
+};
+
+// Clock: any node to any node.
+
+struct ClockProbe {
+  LocalTime sent_at;
+};
+
+/// What a node stores about the show clock for a restart of the whole rig.
+struct ClockBound {
+  /// The show time at which the clock last started without a running node to copy it from.
+  ShowTime era;
+  /// A show time that the clock has not reached.
+  ShowTime limit;
+  bool operator==(const ClockBound&) const = default;
+};
+
+struct ClockReply {
+  LocalTime probe_sent_at;
+  /// If false, only `bound` is meaningful.
+  bool locked = false;
+  ShowTime received_at;
+  ShowTime sent_at;
+  Duration error{};
+  ClockBound bound;
+};
+
+using Message =
+    std::variant<VoteRequest, VoteReply, AppendRequest, AppendReply, Handover, ForwardedRequests,
+                 ReleaseRequest, ReleaseReport, SinkStatus, FeedUpdate, FetchRequest, FrameRecord,
+                 PlayerReport, Tally, RecordRequest, ClockProbe, ClockReply>;
+
+}  // namespace cuelock

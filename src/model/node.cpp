@@ -1,0 +1,11 @@
+#include "model/node.h"
+
+namespace cuelock {
+
+void NodeContext::multicast_message(std::span<const NodeId> destinations, Message message) {
+  if (destinations.empty()) return;
+  const auto shared = std::make_shared<const Message>(std::move(message));
+  for (const auto destination : destinations) outbox.push_back({destination, shared});
+}
+
+}  // namespace cuelock

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "model/message.h"
+
+namespace cuelock {
+
+/// The authenticated sender of a message, and the time at which the receiver's kernel got it.
+struct Origin {
+  NodeId node;
+  Incarnation incarnation;
+  LocalTime arrival;
+};
+
+struct OutgoingMessage {
+  NodeId destination;
+  /// Shared by consecutive elements of a multicast, so that the host encodes it once.
+  std::shared_ptr<const Message> message;
+};
+
+/// The identity and current time of one node, and the effects that it produces. The host sets
+/// `now` before each call into the node, and empties the vectors after each poll.
+struct NodeContext {
+  const Rig& rig;
+  NodeId id;
+  Incarnation incarnation;
+  LocalTime now;
+
+  std::vector<OutgoingMessage> outbox;
+  /// Names of the infrequent branches taken. The daemon logs them and the simulator counts them.
+  std::vector<std::string_view> events;
+  /// The earliest time requested with `wake_at`. The host resets it before each poll.
+  LocalTime wake_time = kDistantFuture;
+
+  void send_message(NodeId destination, Message message) {
+    multicast_message({&destination, 1}, std::move(message));
+  }
+  void multicast_message(std::span<const NodeId> destinations, Message message);
+  /// `name` must be a string literal.
+  void record_event(std::string_view name) { events.push_back(name); }
+  void wake_at(LocalTime time) { wake_time = std::min(wake_time, time); }
+  /// Returns whether `deadline` has passed, and otherwise requests a poll at that time.
+  [[nodiscard]] bool check_deadline(LocalTime deadline) {
+    if (now >= deadline) return true;
+    wake_at(deadline);
+    return false;
+  }
+};
+
+/// A deterministic state machine with no socket, file, thread or clock. The daemon and the
+/// simulator drive it alike: deliver every input that has arrived, then poll once.
+class Node {
+ public:
+  Node() = default;
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
+  virtual ~Node() = default;
+
+  virtual void receive_message(const Origin& origin, const Message& message) = 0;
+  /// Acts on the inputs and on expired deadlines. Called at start, after any input (a message, a
+  /// request, a finished sync, loaded media) and at `wake_time`. Every message that arrived before
+  /// `now` has been delivered.
+  virtual void poll() = 0;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "model/reply.h"
+#include "model/request.h"
+
+namespace cuelock {
+
+/// A leader's first entry. Committing it commits every entry of earlier terms.
+struct TermStart {
+  bool operator==(const TermStart&) const = default;
+};
+
+/// Once this entry commits without it, that incarnation of `voter` votes and counts again.
+struct Readmit {
+  NodeId voter;
+  Incarnation incarnation;
+  bool operator==(const Readmit&) const = default;
+};
+
+/// An accepted request. For a ServiceChange only `request` is meaningful, and an empty request_id
+/// marks the automatic change of an optional surface.
+struct StampedRequest {
+  Request request;
+  ShowFrame received_frame;
+  ShowFrame requested_frame;
+  /// Provisional until the entry is released: a later Reschedule may move it.
+  ShowFrame assigned_frame;
+  SurfaceSet skipped_surfaces;
+  /// For a Cancel: the cue that it removes.
+  LogIndex target_index;
+  ShowFrame target_frame;
+
+  /// The surfaces that must hold and confirm this request.
+  [[nodiscard]] SurfaceSet get_required_surfaces() const {
+    return get_addressed_surfaces(request) - skipped_surfaces;
+  }
+  bool operator==(const StampedRequest&) const = default;
+};
+
+struct Refusal {
+  RefusalReason reason = RefusalReason::kNone;
+  SurfaceSet dark_surfaces;
+  bool operator==(const Refusal&) const = default;
+};
+
+/// A request that was refused when it was stamped. It is logged so that no retry can run.
+struct RefusedRequest {
+  StampedRequest stamped;
+  Refusal refusal;
+  bool operator==(const RefusedRequest&) const = default;
+};
+
+struct RefusedEntry {
+  LogIndex index;
+  Refusal refusal;
+  bool operator==(const RefusedEntry&) const = default;
+};
+
+/// Starts a round. It applies to the cues and cancels between `release_index` and itself: those in
+/// `refused_entries` never run, the others run at `frame` at the earliest and also skip the
+/// surfaces in `out_of_service`.
+struct Reschedule {
+  LogIndex release_index;
+  ShowFrame frame;
+  SurfaceSet out_of_service;
+  std::vector<RefusedEntry> refused_entries;  ///< In ascending index order.
+  bool operator==(const Reschedule&) const = default;
+};
+
+struct UnconfirmedCue {
+  LogIndex index;
+  SurfaceSet surfaces;
+  bool operator==(const UnconfirmedCue&) const = default;
+};
+
+/// Decides the replies to the cues and cancels up to `last_index`, all of which are released.
+/// Those not in `unconfirmed_cues` are acknowledged.
+struct Outcome {
+  LogIndex last_index;
+  std::vector<UnconfirmedCue> unconfirmed_cues;  ///< In ascending index order.
+  bool operator==(const Outcome&) const = default;
+};
+
+struct Takeover {
+  SurfaceId surface;
+  Epoch epoch;
+  ShowFrame frame;
+  bool operator==(const Takeover&) const = default;
+};
+
+/// An audit record of leases that the sink has already granted.
+struct TakeoverList {
+  std::vector<Takeover> takeovers;
+  bool operator==(const TakeoverList&) const = default;
+};
+
+/// The content of a log entry.
+using Operation = std::variant<TermStart, Readmit, StampedRequest, RefusedRequest, Reschedule,
+                               Outcome, TakeoverList>;
+
+/// True for the operations that determine frames: cues, cancels and reschedules.
+[[nodiscard]] inline bool is_timed(const Operation& operation) {
+  if (const auto* stamped = std::get_if<StampedRequest>(&operation)) {
+    return !std::holds_alternative<ServiceChange>(stamped->request.command);
+  }
+  return std::holds_alternative<Reschedule>(operation);
+}
+
+}  // namespace cuelock

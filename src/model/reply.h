@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/types.h"
+
+namespace cuelock {
+
+enum class ReplyStatus : std::uint8_t { kUnconfirmed, kAcknowledged, kRefused };
+
+/// The values are stored in the log.
+enum class RefusalReason : std::uint8_t {
+  kNone = 0,
+  // Final: decided by the log, so every retry gets the same answer.
+  kTooLate = 1,          ///< No frame within max_delay_frames could be met.
+  kSurfaceDark = 2,      ///< See Reply::failed_surfaces.
+  kUnknownTarget = 3,    ///< A cancel's target is not a cue in the log, or was refused.
+  kCancelTooLate = 4,    ///< A cancel could not take effect before its target's frame.
+  kRequestIdReused = 5,  ///< The log has this request_id with a different command.
+  // Not final: decided by one voter before it forwarded the request.
+  kNoQuorum = 6,
+  kSinkUnavailable = 7,
+  kRecovering = 8,
+  kOverloaded = 9,
+};
+
+[[nodiscard]] constexpr bool is_final(RefusalReason reason) {
+  return reason < RefusalReason::kNoQuorum;
+}
+
+struct Reply {
+  ReplyStatus status = ReplyStatus::kUnconfirmed;
+  RefusalReason reason = RefusalReason::kNone;
+  /// 0 unless the reply is a committed outcome. The frames are 0 unless the request was stamped.
+  LogIndex log_index;
+  ShowFrame received_frame;
+  ShowFrame requested_frame;
+  ShowFrame assigned_frame;
+  /// Addressed surfaces that were out of service.
+  std::vector<SurfaceId> skipped_surfaces;
+  /// Surfaces that did not confirm (kUnconfirmed) or that were dark (kSurfaceDark).
+  std::vector<SurfaceId> failed_surfaces;
+
+  bool operator==(const Reply&) const = default;
+};
+
+/// Chosen by the caller of Voter::submit_request to match a reply to its attempt.
+using AttemptId = Tagged<struct AttemptIdTag, std::uint64_t>;
+
+struct AttemptReply {
+  AttemptId attempt;
+  Reply reply;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/result.h"
+#include "model/rig.h"
+
+namespace cuelock {
+
+inline constexpr std::int64_t kFullOpacity = 65535;
+inline constexpr std::int64_t kDefaultMaxDelayFrames = 60;
+inline constexpr std::size_t kMaxActionCount = 1024;
+inline constexpr std::size_t kMaxIdentifierBytes = 128;
+/// The upper limit of every frame number and frame count in a request: 414 days at 60 fps.
+inline constexpr std::int64_t kMaxFrameCount = INT32_MAX;
+
+enum class ActionType : std::uint8_t { kPlay, kStop, kPause, kResume, kSeek, kFade };
+
+/// Fields that `type` does not use are zero.
+struct Action {
+  ActionType type = ActionType::kPlay;
+  SurfaceSet surfaces;
+  std::size_t layer = 0;
+  AssetId asset;                     ///< play
+  bool loop = false;                 ///< play
+  std::int64_t position_frames = 0;  ///< play, seek
+  std::int64_t opacity = 0;          ///< fade: 0 to kFullOpacity
+  std::int64_t duration_frames = 0;  ///< fade
+
+  bool operator==(const Action&) const = default;
+};
+
+/// Actions that run in order on one frame.
+struct Cue {
+  std::vector<Action> actions;
+  bool operator==(const Cue&) const = default;
+};
+
+/// Removes a scheduled cue before its frame.
+struct Cancel {
+  std::string target_request_id;
+  bool operator==(const Cancel&) const = default;
+};
+
+/// Takes a surface out of service, so that cues stop waiting for it, or returns it. It changes no
+/// frame and is therefore untimed: it is acknowledged when it commits.
+struct ServiceChange {
+  SurfaceId surface;
+  bool in_service = false;
+  bool operator==(const ServiceChange&) const = default;
+};
+
+using Command = std::variant<Cue, Cancel, ServiceChange>;
+
+/// The one type to which every control protocol translates its input.
+struct Request {
+  std::string request_id;
+  std::string console;
+  Command command;
+  std::optional<ShowFrame> at_frame;
+  std::optional<std::int64_t> delay_frames;
+  std::int64_t max_delay_frames = kDefaultMaxDelayFrames;
+
+  bool operator==(const Request&) const = default;
+};
+
+/// Checks every limit, so that executing a valid request cannot fail on any player.
+[[nodiscard]] Result<> validate_request(const Request& request, const Rig& rig);
+
+/// A hash of the command and its timing. A retry has the same fingerprint from any console.
+[[nodiscard]] std::uint64_t compute_fingerprint(const Request& request);
+
+/// The surfaces of a cue's actions; empty for other commands.
+[[nodiscard]] SurfaceSet get_addressed_surfaces(const Request& request);
+
+}  // namespace cuelock

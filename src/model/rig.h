@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/frame_rate.h"
+#include "base/types.h"
+#include "model/surface_set.h"
+
+namespace cuelock {
+
+inline constexpr std::size_t kLayerCount = 16;
+inline constexpr std::size_t kSlotCount = 2;
+inline constexpr std::size_t kMaxVoterCount = 5;
+
+enum class Role : std::uint8_t { kVoter, kSink, kPlayer };
+
+struct Surface {
+  std::string name;
+  /// An optional surface leaves service by itself while it is dark.
+  bool optional = false;
+};
+
+struct Asset {
+  std::string name;
+  std::int64_t frame_count = 0;
+};
+
+/// What every node knows about the cluster before it starts. Node ids are dense: the voters, the
+/// sink, then two players per surface.
+struct Rig {
+  std::size_t voter_count = kMaxVoterCount;
+  std::vector<Surface> surfaces;  ///< Indexed by SurfaceId.
+  std::vector<Asset> assets;      ///< Indexed by AssetId, in manifest order.
+  FrameRate frame_rate;
+  std::int64_t lead_frames = 3;
+
+  [[nodiscard]] std::size_t get_node_count() const {
+    return voter_count + 1 + (surfaces.size() * kSlotCount);
+  }
+  [[nodiscard]] NodeId get_sink() const { return NodeId(voter_count); }
+  [[nodiscard]] NodeId get_player(SurfaceId surface, std::size_t slot) const {
+    return get_sink() + 1 + (surface.value * kSlotCount) + slot;
+  }
+  [[nodiscard]] SurfaceId get_surface(NodeId player) const {
+    return SurfaceId((player - get_sink() - 1) / kSlotCount);
+  }
+  [[nodiscard]] std::size_t get_slot(NodeId player) const {
+    return (player - get_sink() - 1) % kSlotCount;
+  }
+  [[nodiscard]] Role get_role(NodeId node) const;
+  [[nodiscard]] std::vector<NodeId> list_nodes(Role role) const;
+  /// "voter-0", "sink", or the surface's name followed by "-a" or "-b".
+  [[nodiscard]] std::string get_node_name(NodeId node) const;
+  [[nodiscard]] SurfaceSet get_all_surfaces() const;
+
+  /// Players render `frame` during the tick before it.
+  [[nodiscard]] ShowTime get_render_start(ShowFrame frame) const;
+  /// The sink releases an entry stamped `frame` only before this time.
+  [[nodiscard]] ShowTime get_cutoff(ShowFrame frame) const;
+  /// The first frame whose cutoff is after `time`.
+  [[nodiscard]] ShowFrame get_first_open_frame(ShowTime time) const;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,17 @@
+#include "model/status.h"
+
+namespace cuelock {
+
+void ClusterStatus::derive_readiness(const Rig& rig, bool accepting) {
+  ready = accepting && presenting && leader.has_value();
+  redundant = healthy_voters.count() > (rig.voter_count / 2) + 1;
+  for (SurfaceId id; id.value < surfaces.size(); ++id) {
+    if (out_of_service.contains(id)) continue;
+    const auto& surface = surfaces[id.value];
+    ready = ready && !surface.dark;
+    redundant = redundant && surface.on_air && surface.standby;
+  }
+  redundant = redundant && ready;
+}
+
+}  // namespace cuelock
