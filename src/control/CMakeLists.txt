@@ -1,0 +1,1 @@
+cuelock_add_component(control DEPENDS cuelock_model Boost::headers)
