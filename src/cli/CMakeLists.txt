@@ -1,0 +1,17 @@
+cuelock_add_component(cli DEPENDS
+  # Cluster setup
+  cuelock_config
+  cuelock_runtime
+  # Operation
+
+  # Audit
+
+  # Rehearsal
+
+  # Libraries
+  CLI11::CLI11
+  nlohmann_json::nlohmann_json)
+
+add_executable(cuelock main.cpp)
+target_link_libraries(cuelock PRIVATE cuelock_cli)
+target_compile_definitions(cuelock PRIVATE CUELOCK_VERSION="${PROJECT_VERSION}")

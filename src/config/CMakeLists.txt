@@ -1,0 +1,1 @@
+cuelock_add_component(config DEPENDS cuelock_model cuelock_system)

@@ -1,0 +1,44 @@
+#pragma once
+
+// The parts that all commands share. Each command is one file with this shape:
+//
+//   void add_example_command(CLI::App& program) {
+//     auto options = std::make_shared<ExampleOptions>();
+//     CLI::App& command = add_command(program, "example", "What it does",
+//                                     [options] { return run_example(*options); });
+//     add_cluster_option(command, options->directory);
+//   }
+
+#include <CLI/CLI.hpp>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <string>
+
+#include "base/result.h"
+
+namespace cuelock {
+
+enum class ExitStatus : std::uint8_t {
+  kSuccess = 0,
+  kFailure = 1,   ///< A refusal, a failed check or an exception.
+  kBadInput = 2,  ///< Bad usage or input.
+};
+
+/// An Error is printed to standard error and gives kBadInput.
+using CommandHandler = std::function<Result<ExitStatus>()>;
+
+/// Adds a subcommand to `parent`. `handler` runs after the whole command line has been parsed.
+CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
+                      CommandHandler handler);
+
+/// The required positional argument DIR.
+void add_directory_argument(CLI::App& command, std::filesystem::path& directory);
+/// The required option --cluster DIR, which defaults to CUELOCK_CLUSTER.
+void add_cluster_option(CLI::App& command, std::filesystem::path& directory);
+void add_json_flag(CLI::App& command, bool& json);
+
+/// Prints "cuelock: `message`" to standard error.
+void print_error(std::string_view message);
+
+}  // namespace cuelock

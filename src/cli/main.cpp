@@ -1,0 +1,44 @@
+#include <exception>
+
+#include "cli/commands.h"
+
+namespace cuelock {
+namespace {
+
+ExitStatus run_program(int argument_count, char** arguments) {
+  CLI::App program("Frame-locked playback cluster for live shows", "cuelock");
+  program.set_version_flag("--version", "cuelock " CUELOCK_VERSION);
+  program.require_subcommand(0, 1);
+  program.footer("Exit status: 0 success, 1 refusal or failed check, 2 bad usage or input.");
+
+  // Rehearsal
+
+  // Cluster setup
+
+  // Operation
+
+  // Audit
+
+  try {
+    program.parse(argument_count, arguments);
+  } catch (const CLI::RuntimeError& error) {
+    return static_cast<ExitStatus>(error.get_exit_code());
+  } catch (const CLI::ParseError& error) {
+    return program.exit(error) == 0 ? ExitStatus::kSuccess : ExitStatus::kBadInput;
+  }
+  if (!program.get_subcommands().empty()) return ExitStatus::kSuccess;
+  fmt::print(stderr, "{}", program.help());
+  return ExitStatus::kBadInput;
+}
+
+}  // namespace
+}  // namespace cuelock
+
+int main(int argc, char** argv) {
+  try {
+    return static_cast<int>(cuelock::run_program(argc, argv));
+  } catch (const std::exception& error) {
+    cuelock::print_error(error.what());
+    return static_cast<int>(cuelock::ExitStatus::kFailure);
+  }
+}

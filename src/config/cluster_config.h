@@ -1,0 +1,66 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "model/rig.h"
+
+namespace cuelock {
+
+using ClusterKey = std::array<unsigned char, 32>;
+
+/// Paths are absolute. A port or path that the role does not use is 0 or empty.
+struct NodeConfig {
+  NodeId id;
+  std::string name;
+  Role role = Role::kVoter;
+  /// An IPv4 address or a name, for `resolve_address`. The node binds every socket to it.
+  std::string host;
+  std::uint16_t cluster_port = 0;  ///< UDP, for messages between nodes.
+  std::uint16_t http_port = 0;     ///< Voters and the sink.
+  std::uint16_t osc_port = 0;      ///< Voters.
+  std::filesystem::path data_directory;
+  std::filesystem::path media_directory;  ///< Players.
+  std::filesystem::path marker_path;      ///< Voters and the sink.
+
+  /// "http://host:port", without a trailing slash.
+  [[nodiscard]] std::string get_http_url() const;
+};
+
+/// The content of a cluster directory; docs/configuration.md describes its files.
+struct ClusterConfig {
+  /// Absolute. It also holds the media manifest.
+  std::filesystem::path directory;
+  /// Distinguishes the markers of clusters on one machine. It is not a secret.
+  std::string cluster_id;
+  Rig rig;
+  /// Indexed by NodeId.
+  std::vector<NodeConfig> nodes;
+  /// The CPU time that a player spends on decoding one frame, in microseconds.
+  std::int64_t decode_us = 0;
+  /// Whether the two players of a surface run on disjoint halves of the allowed cores.
+  bool split_player_cores = false;
+
+  ClusterKey cluster_key{};
+  std::string operator_token;
+  std::string viewer_token;
+
+  [[nodiscard]] const NodeConfig& get_node(NodeId node) const { return nodes.at(node.value); }
+  [[nodiscard]] std::optional<NodeId> find_node(std::string_view name) const;
+  [[nodiscard]] std::optional<SurfaceId> find_surface(std::string_view name) const;
+  [[nodiscard]] std::optional<AssetId> find_asset(std::string_view name) const;
+};
+
+/// "voter", "sink" or "player".
+[[nodiscard]] std::string_view get_role_name(Role role);
+
+/// Reads cluster.toml, the media manifest, the key and the tokens. It resolves no host name.
+[[nodiscard]] Result<ClusterConfig> load_cluster_config(const std::filesystem::path& directory);
+
+}  // namespace cuelock

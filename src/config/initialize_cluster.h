@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "config/cluster_config.h"
+
+namespace cuelock {
+
+/// Every sample asset has at least this many frames.
+inline constexpr std::int64_t kMinSampleFrameCount = 600;
+
+/// The options of `cuelock init`.
+struct InitOptions {
+  std::size_t surface_count = 48;
+  std::size_t voter_count = kMaxVoterCount;
+  FrameRate frame_rate;
+  std::size_t asset_count = 16;
+  /// The total size of the sample assets. It is rounded up to whole frames and to their minimum.
+  std::uint64_t media_bytes = 0;
+  /// By default the smallest lead of at least 3 frames and 50 ms.
+  std::optional<std::int64_t> lead_frames;
+  std::int64_t decode_us = 200;
+};
+
+/// Creates a cluster whose nodes all run on this machine, and returns its loaded configuration.
+/// `directory` must be missing or empty, and is left that way on failure.
+[[nodiscard]] Result<ClusterConfig> initialize_cluster(const std::filesystem::path& directory,
+                                                       const InitOptions& options);
+
+}  // namespace cuelock

@@ -1,0 +1,34 @@
+#pragma once
+
+// Threads inherit the priority and the cores of the thread that starts them.
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "config/cluster_config.h"
+
+namespace cuelock {
+
+/// SCHED_FIFO priorities, all below those of the kernel's interrupt threads (50).
+enum class Priority : std::uint8_t {
+  kNormal = 0,  ///< SCHED_OTHER
+  kPlayer = 10,
+  kLoadGenerator = 15,
+  kVoter = 20,
+  kSink = 30,
+  kStallProbe = 40,
+};
+
+/// Returns false and changes nothing where real-time scheduling is not permitted.
+bool set_thread_priority(Priority priority);
+
+/// The cores on which the calling thread may run, in ascending order.
+[[nodiscard]] std::vector<int> list_allowed_cores();
+void set_thread_cores(std::span<const int> cores);
+
+/// Gives the calling thread the priority of the node's role and, for a player with
+/// `split_player_cores`, its slot's half of the allowed cores. Call it before starting any thread.
+void apply_node_scheduling(const ClusterConfig& config, NodeId node);
+
+}  // namespace cuelock

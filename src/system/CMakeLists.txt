@@ -1,0 +1,1 @@
+cuelock_add_component(system DEPENDS cuelock_base Threads::Threads)
