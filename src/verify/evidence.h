@@ -1,0 +1,75 @@
+#pragma once
+
+// What the verifier is given besides the ticks. Every time is a reading of the sink's monotonic
+// clock.
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "model/devices.h"
+#include "model/log.h"
+#include "model/reply.h"
+#include "model/request.h"
+#include "model/status.h"
+
+namespace cuelock {
+
+/// Includes both ends.
+struct TimeInterval {
+  LocalTime start;
+  LocalTime end;
+
+  [[nodiscard]] bool contains(LocalTime time) const { return start <= time && time <= end; }
+  bool operator==(const TimeInterval&) const = default;
+};
+
+/// One transmission of a request to one voter.
+struct ClientAttempt {
+  Request request;
+  NodeId voter;
+  LocalTime intended_at;
+  LocalTime sent_at;
+  /// Meaningful only with a `reply`.
+  LocalTime replied_at;
+  std::optional<Reply> reply;
+
+  bool operator==(const ClientAttempt&) const = default;
+};
+
+/// Throughout `interval`, `voters` had no path to a majority, not even through other voters.
+struct CutOff {
+  VoterSet voters;
+  TimeInterval interval;
+
+  bool operator==(const CutOff&) const = default;
+};
+
+struct ClientHistory {
+  std::vector<ClientAttempt> attempts;  ///< In any order.
+  std::vector<CutOff> cut_offs;
+  /// `attempts` has every attempt of every client since the cluster was created.
+  bool complete = false;
+
+  bool operator==(const ClientHistory&) const = default;
+};
+
+/// The logs on the disks after the show. A missing file is an empty log.
+struct ClusterLogs {
+  std::vector<Log> voters;  ///< Indexed by NodeId.
+  Log sink;
+};
+
+/// The XXH3-64 of one media frame.
+using MediaDigestFunction = std::function<std::uint64_t(MediaPosition)>;
+
+struct Evidence {
+  Rig rig;
+  ClusterLogs logs;
+  MediaDigestFunction get_media_digest;
+  ClientHistory history;
+  /// When the host did not run a thread that was ready. In any order; they may overlap.
+  std::vector<TimeInterval> stalls;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,31 @@
+#pragma once
+
+// Reads and verifies what a stopped cluster left on its disks.
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+
+#include "base/result.h"
+#include "verify/evidence.h"
+#include "verify/report.h"
+
+namespace cuelock {
+
+struct ClusterConfig;
+
+struct VerifyOptions {
+  /// The defaults are kHistoryFileName and kStallsFileName in the cluster directory, if present.
+  std::optional<std::filesystem::path> history_file;
+  std::optional<std::filesystem::path> stalls_file;
+  /// If set, receives every tick in order. A tick's nominal start is `presented_at - lateness`.
+  std::function<void(const ClosedTick&)> observe_tick;
+};
+
+/// Fails if an input cannot be read. A damaged frame log is a violation in the report.
+[[nodiscard]] Result<VerificationReport> verify_recording(const ClusterConfig& config,
+                                                          const VerifyOptions& options = {});
+
+[[nodiscard]] Result<ClusterLogs> read_cluster_logs(const ClusterConfig& config);
+
+}  // namespace cuelock

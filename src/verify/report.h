@@ -1,0 +1,173 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "base/types.h"
+
+namespace cuelock {
+
+inline constexpr std::size_t kPromiseCount = 6;
+inline constexpr std::int64_t kMaxTakeoverBlankTicks = 2;
+inline constexpr std::size_t kMaxViolationExamples = 5;
+/// The length of the lists of takeovers and gaps. Their counts are not limited.
+inline constexpr std::size_t kMaxListedEvents = 2000;
+
+/// Each value names a violation; docs/verification.md defines them.
+enum class Check : std::uint8_t {
+  // The recording itself.
+  kEmptyRecording,
+  kDamagedRecording,
+  // P1
+  kLogsDiverge,
+  kReleasedEntryLost,
+  kAcknowledgedWithoutMajority,
+  kAcknowledgementDiffersFromLog,
+  kReleasedLate,
+  kReleaseRevoked,
+  kInvalidCancel,
+  kWrongHistoryHash,
+  kWrongContentHash,
+  // P2
+  kWrongShowFrame,
+  kWrongCueSequence,
+  // P3
+  kTickOutOfOrder,
+  kSeveralPresented,
+  kEpochDecreased,
+  kWrongEpochParity,
+  kEpochShared,
+  kGoodRecordNotPresented,
+  /// The only check that depends on timing: it can also fail if the on-air player fails while the
+  /// other one still sends records but receives nothing.
+  kSlowTakeover,
+  // P4
+  kWrongRequestedFrame,
+  kAssignedFrameOutOfRange,
+  kRefusedRequestRan,
+  // P5
+  kAcknowledgedWhileCutOff,
+  kWrongFrameWhileCutOff,
+  kReleasedWithoutMajority,
+  // P6
+  kRequestRanTwice,
+  kFinalRepliesDiffer,
+  kUnsentRequestRan,
+};
+
+struct Violations {
+  std::int64_t count = 0;
+  std::vector<std::string> examples;  ///< The first kMaxViolationExamples.
+};
+
+/// Numbers of ticks. A tick counts once in `any` and once for each kind of defect that it has.
+struct DefectCounts {
+  std::int64_t any = 0;
+  std::int64_t split = 0;
+  std::int64_t blank = 0;
+  std::int64_t rewound = 0;
+  std::int64_t skipped = 0;
+  std::int64_t wrong_content = 0;
+  std::int64_t late = 0;  ///< Closed more than a frame after its start.
+
+  bool operator==(const DefectCounts&) const = default;
+};
+
+/// A change of a surface's presented epoch between consecutive ticks or across blank ones.
+struct ObservedTakeover {
+  SurfaceId surface;
+  ShowFrame tick;
+  NodeId player;
+  Epoch epoch;
+  std::int64_t blank_tick_count = 0;
+  /// The surface was dark before it, so kMaxTakeoverBlankTicks does not apply.
+  bool after_dark = false;
+};
+
+/// The recording has no tick between `last_tick` and `next_tick`.
+struct RecordingGap {
+  ShowFrame last_tick;
+  ShowFrame next_tick;
+  /// If false, the sink presented the ticks but could not store them.
+  bool sink_restarted = false;
+};
+
+struct TickFigures {
+  std::int64_t tick_count = 0;
+  std::int64_t sink_run_count = 0;
+  std::int64_t presented_count = 0;
+  std::int64_t standby_count = 0;
+  std::int64_t stale_epoch_count = 0;
+  DefectCounts defects;
+  DefectCounts defects_outside_stalls;
+  /// Blank ticks before a surface's first presented frame and after its last; not defects.
+  std::int64_t startup_tick_count = 0;
+  std::int64_t shutdown_tick_count = 0;
+  std::int64_t dark_interval_count = 0;
+  std::int64_t cut_off_tick_count = 0;
+  Duration max_lateness{};
+
+  std::int64_t takeover_count = 0;
+  /// Over the takeovers that are not `after_dark`.
+  std::int64_t max_takeover_blank_ticks = 0;
+  std::vector<ObservedTakeover> takeovers;
+
+  std::int64_t missing_tick_count = 0;
+  std::vector<RecordingGap> gaps;
+};
+
+/// From the log, so they need no client history. Cancels and service changes are not cues.
+struct CueFigures {
+  LogIndex release_index;
+  std::int64_t released_count = 0;
+  std::int64_t acknowledged_count = 0;
+  /// Acknowledged, not cancelled, and assigned to a frame at or before the last presented tick.
+  std::int64_t observed_count = 0;
+  std::int64_t cancelled_count = 0;
+  std::int64_t refused_count = 0;
+  std::int64_t deferred_count = 0;
+  std::int64_t max_deferral_frames = 0;
+  /// Unacknowledged entries that were moved or refused after a sink lost their release.
+  std::int64_t revoked_count = 0;
+};
+
+struct HistoryFigures {
+  std::int64_t attempt_count = 0;
+  std::int64_t retried_request_count = 0;
+  /// Attempts of new requests that a cut-off voter received and answered.
+  std::int64_t cut_off_attempt_count = 0;
+};
+
+enum class PromiseStatus : std::uint8_t { kHeld, kViolated, kNoEvidence };
+
+struct PromiseResult {
+  std::string name;  ///< "P1" to "P6".
+  PromiseStatus status = PromiseStatus::kNoEvidence;
+  std::string summary;
+};
+
+struct VerificationReport {
+  std::map<Check, Violations> violations;
+  TickFigures ticks;
+  CueFigures cues;
+  HistoryFigures history;
+  /// Findings that break no promise, such as a surface that was never presented.
+  std::vector<std::string> warnings;
+
+  void add_violation(Check check, std::string example);
+  /// True without violations and, if `strict`, without defective ticks outside host stalls.
+  [[nodiscard]] bool has_passed(bool strict = false) const;
+  [[nodiscard]] std::array<PromiseResult, kPromiseCount> judge_promises() const;
+};
+
+/// For example "logs_diverge".
+[[nodiscard]] std::string_view get_check_name(Check check);
+/// 1 to 6, or 0 for a check of the recording itself.
+[[nodiscard]] std::size_t get_promise_number(Check check);
+
+}  // namespace cuelock

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+
+#include "model/frame_record.h"
+#include "verify/evidence.h"
+#include "verify/report.h"
+
+namespace cuelock {
+
+/// A sink that starts without its marker may have lost its latest releases; see "Limits of
+/// agreement" in docs/architecture.md.
+enum class SinkMarker : std::uint8_t { kKept, kPossiblyLost };
+
+/// Checks a finished show against P1 to P6. It shares no code with the timeline or the sequencer.
+/// Its memory grows with the log and the history, not with the number of ticks.
+class Verifier {
+ public:
+  explicit Verifier(Evidence evidence);
+  ~Verifier();
+
+  /// Call it for every start of the sink, even one that closed no tick.
+  void begin_sink_run(SinkMarker marker = SinkMarker::kPossiblyLost);
+  /// The recorder dropped the `dropped_count` ticks before `tick`.
+  void check_tick(const ClosedTick& tick, std::int64_t dropped_count = 0);
+  /// Call it once, after the last tick.
+  [[nodiscard]] VerificationReport finish_report();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace cuelock
