@@ -14,7 +14,7 @@ struct Alarm {
   std::string message;
 };
 
-/// The alarms in the `status` that `node` reported, most severe first.
+/// The alarms in the `status` that `node` reported: voters, then surfaces and the sink.
 [[nodiscard]] std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node,
                                              const Rig& rig);
 

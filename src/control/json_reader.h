@@ -3,8 +3,10 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/json/value.hpp>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
@@ -33,16 +35,41 @@ class ObjectReader {
   std::string_view read_string(std::string_view key);
   /// Accepts any number without a fraction, such as 3.0.
   std::int64_t read_integer(std::string_view key);
+  std::optional<std::int64_t> read_optional_integer(std::string_view key);
   double read_number(std::string_view key);
   bool read_boolean(std::string_view key);
   const boost::json::array& read_array(std::string_view key);
   const boost::json::value& read_value(std::string_view key);
+  /// The index of a string in `choices`.
+  std::size_t read_choice(std::string_view key, std::span<const std::string_view> choices);
+
+  /// Reads an array of objects with `decode_element`, which returns Result<Element>.
+  template <typename Element, typename Decoder>
+  std::vector<Element> read_objects(std::string_view key, const Decoder& decode_element) {
+    std::vector<Element> elements;
+    for (const auto& json : read_array(key)) {
+      if (!json.is_object()) {
+        reject_value(fmt::format("{}[{}]", key, elements.size()), json, "an object");
+        break;
+      }
+      auto element = decode_element(json);
+      if (!element) {
+        record_error(fmt::format("{}[{}].{}", key, elements.size(), element.error().message));
+        break;
+      }
+      elements.push_back(std::move(*element));
+    }
+    return elements;
+  }
 
   /// `message` starts with the name of the field.
   void record_error(std::string message);
   /// Records the error "<name> is <value>; it must be <expectation>".
   void reject_value(std::string_view name, const boost::json::value& value,
                     std::string_view expectation);
+  void reject_field(std::string_view key, std::string_view expectation) {
+    reject_value(key, read_value(key), expectation);
+  }
   /// Records an error if the object has a field that no earlier call named.
   void reject_unknown_fields();
 

@@ -19,6 +19,9 @@ namespace cuelock {
 
 [[nodiscard]] boost::json::object encode_reply(std::string_view request_id, const Reply& reply,
                                                const Rig& rig);
+/// A refusal by the HTTP server itself, of a request that never reached the voter.
+[[nodiscard]] boost::json::object encode_refusal(std::string_view reason_code,
+                                                 std::string_view message, bool final);
 /// A refusal that has no RefusalReason, such as `invalid_request` or `unauthorized`, is returned
 /// as an error with the server's message.
 [[nodiscard]] Result<Reply> decode_reply(const boost::json::value& json, const NameIndex& names);

@@ -1,0 +1,132 @@
+#include "control/status_json.h"
+
+#include <array>
+
+#include "control/alarms.h"
+#include "control/json_reader.h"
+
+namespace cuelock {
+namespace {
+
+/// Indexed by Standing.
+constexpr auto kStandingNames =
+    std::to_array<std::string_view>({"empty", "unverified", "admitted"});
+
+boost::json::value encode_node(std::optional<NodeId> node, const Rig& rig) {
+  return node ? boost::json::value(rig.get_node_name(*node)) : nullptr;
+}
+
+std::optional<NodeId> read_node(ObjectReader& reader, std::string_view key,
+                                const NameIndex& names) {
+  if (!reader.has_field(key)) return std::nullopt;
+  const auto node = names.find_node(reader.read_string(key));
+  if (!node) reader.reject_field(key, "a node of the cluster");
+  return node;
+}
+
+boost::json::array encode_surface_statuses(const ClusterStatus& status, const Rig& rig) {
+  boost::json::array json;
+  for (SurfaceId id; id.value < status.surfaces.size(); ++id) {
+    const auto& surface = status.surfaces[id.value];
+    json.push_back({{"name", rig.surfaces.at(id.value).name},
+                    {"epoch", surface.epoch.value},
+                    {"on_air", encode_node(surface.on_air, rig)},
+                    {"standby", encode_node(surface.standby, rig)},
+                    {"takeover_frame", surface.takeover_frame.value},
+                    {"dark", surface.dark},
+                    {"in_service", !status.out_of_service.contains(id)},
+                    {"content_differs", surface.content_differs}});
+  }
+  return json;
+}
+
+void read_surface_statuses(ObjectReader& status_reader, const NameIndex& names,
+                           ClusterStatus& status) {
+  SurfaceId id;
+  status.surfaces = status_reader.read_objects<SurfaceStatus>("surfaces", [&](const auto& json) {
+    ObjectReader reader(json);
+    if (names.find_surface(reader.read_string("name")) != id) {
+      reader.reject_field("name", "the surface with this index in cluster.toml");
+    } else if (!reader.read_boolean("in_service")) {
+      status.out_of_service.insert(id);
+    }
+    ++id;
+    return reader.make_result(
+        SurfaceStatus{.epoch = Epoch(reader.read_integer("epoch")),
+                      .takeover_frame = ShowFrame(reader.read_integer("takeover_frame")),
+                      .on_air = read_node(reader, "on_air", names),
+                      .standby = read_node(reader, "standby", names),
+                      .dark = reader.read_boolean("dark"),
+                      .content_differs = reader.read_boolean("content_differs")});
+  });
+  if (const auto surface_count = names.get_rig().surfaces.size(); id.value != surface_count) {
+    status_reader.record_error(
+        fmt::format("surfaces has {} elements; cluster.toml has {}", id.value, surface_count));
+  }
+}
+
+}  // namespace
+
+std::string_view get_voter_state(const ClusterStatus& status, NodeId voter) {
+  if (status.standing != Standing::kAdmitted) return "recovering";
+  return status.leader == voter ? "leader" : "follower";
+}
+
+boost::json::object encode_status(const ClusterStatus& status, NodeId node, const Rig& rig) {
+  boost::json::object json{
+      {"node", rig.get_node_name(node)},
+      {"ready", status.ready},
+      {"redundant", status.redundant},
+      {"muted", false},  // No command mutes the output.
+      {"presenting", status.presenting},
+      {"leader", encode_node(status.leader, rig)},
+      {"show_frame", status.show_frame ? boost::json::value(status.show_frame->value) : nullptr},
+      {"clock_error_ns", status.clock_error.count()},
+      {"term", status.term.value},
+      {"last_index", status.last_index.value},
+      {"release_index", status.release_index.value},
+      {"frame_log_failing", status.frame_log_failing}};
+  if (status.standing) {
+    json["state"] = get_voter_state(status, node);
+    json["standing"] = kStandingNames.at(static_cast<std::size_t>(*status.standing));
+  }
+  auto& healthy_voters = json["healthy_voters"].emplace_array();
+  for (const auto voter : rig.list_nodes(Role::kVoter)) {
+    if (status.healthy_voters[voter.value]) healthy_voters.push_back(encode_node(voter, rig));
+  }
+  auto& alarms = json["alarms"].emplace_array();
+  for (const auto& alarm : list_alarms(status, node, rig)) {
+    alarms.push_back({{"code", alarm.code}, {"message", alarm.message}});
+  }
+  json["surfaces"] = encode_surface_statuses(status, rig);
+  return json;
+}
+
+Result<ClusterStatus> decode_status(const boost::json::value& json, const NameIndex& names) {
+  ObjectReader reader(json);
+  ClusterStatus status{.ready = reader.read_boolean("ready"),
+                       .redundant = reader.read_boolean("redundant"),
+                       .presenting = reader.read_boolean("presenting"),
+                       .frame_log_failing = reader.read_boolean("frame_log_failing"),
+                       .leader = read_node(reader, "leader", names),
+                       .term = Term(reader.read_integer("term")),
+                       .last_index = LogIndex(reader.read_integer("last_index")),
+                       .release_index = LogIndex(reader.read_integer("release_index")),
+                       .clock_error = Duration(reader.read_integer("clock_error_ns"))};
+  if (const auto frame = reader.read_optional_integer("show_frame")) {
+    status.show_frame = ShowFrame(*frame);
+  }
+  if (reader.has_field("standing")) {
+    status.standing = static_cast<Standing>(reader.read_choice("standing", kStandingNames));
+  }
+  const auto& rig = names.get_rig();
+  const auto& healthy_voters = reader.read_array("healthy_voters");
+  for (const auto voter : rig.list_nodes(Role::kVoter)) {
+    status.healthy_voters[voter.value] =
+        std::ranges::count(healthy_voters, encode_node(voter, rig)) != 0;
+  }
+  read_surface_statuses(reader, names, status);
+  return reader.make_result(std::move(status));
+}
+
+}  // namespace cuelock
