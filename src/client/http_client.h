@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "control/http_response.h"
+
+namespace cuelock {
+
+struct HttpCall {
+  std::string host;
+  std::uint16_t port = 0;
+  std::string_view path;
+  std::string_view token;
+  /// The method is POST with a body and GET without.
+  std::optional<std::string> body;
+  /// From connecting to the last byte of the response.
+  Duration timeout{};
+};
+
+/// Sends one request on a new connection and blocks for the response. After an error, the server
+/// may or may not have received the request.
+[[nodiscard]] Result<HttpResponse> send_http_request(const HttpCall& call);
+
+}  // namespace cuelock

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+namespace cuelock {
+
+struct HttpResponse {
+  unsigned status = 200;
+  /// JSON.
+  std::string body;
+};
+
+}  // namespace cuelock
