@@ -1,1 +1,2 @@
-cuelock_add_component(config DEPENDS cuelock_model cuelock_system)
+cuelock_add_component(config
+  DEPENDS cuelock_media $<TARGET_NAME_IF_EXISTS:cuelock_storage> PkgConfig::sodium tomlplusplus::tomlplusplus)

@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#include "config/cluster_file.h"
+#include "config/manifest_file.h"
+#include "config/secrets.h"
+
 namespace cuelock {
 namespace {
 
@@ -33,6 +37,18 @@ std::optional<AssetId> ClusterConfig::find_asset(std::string_view name) const {
 std::string_view get_role_name(Role role) {
   if (role == Role::kSink) return "sink";
   return role == Role::kVoter ? "voter" : "player";
+}
+
+Result<ClusterConfig> load_cluster_config(const std::filesystem::path& directory) {
+  if (directory.empty()) return make_error("the path of the cluster directory is empty");
+  auto config = read_cluster_file(std::filesystem::absolute(directory));
+  if (!config) return config;
+  auto manifest = read_manifest_file(config->directory);
+  if (!manifest) return tl::unexpected(manifest.error());
+  config->rig.assets = manifest->assets;
+  config->manifest = std::move(*manifest);
+  if (const auto result = read_secrets(*config); !result) return tl::unexpected(result.error());
+  return config;
 }
 
 }  // namespace cuelock

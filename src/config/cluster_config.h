@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "media/manifest.h"
 #include "model/rig.h"
 
 namespace cuelock {
@@ -35,11 +36,12 @@ struct NodeConfig {
 
 /// The content of a cluster directory; docs/configuration.md describes its files.
 struct ClusterConfig {
-  /// Absolute. It also holds the media manifest.
+  /// Absolute.
   std::filesystem::path directory;
   /// Distinguishes the markers of clusters on one machine. It is not a secret.
   std::string cluster_id;
   Rig rig;
+  Manifest manifest;
   /// Indexed by NodeId.
   std::vector<NodeConfig> nodes;
   /// The CPU time that a player spends on decoding one frame, in microseconds.
@@ -52,6 +54,9 @@ struct ClusterConfig {
   std::string viewer_token;
 
   [[nodiscard]] const NodeConfig& get_node(NodeId node) const { return nodes.at(node.value); }
+  [[nodiscard]] std::filesystem::path get_chunk_table_path() const {
+    return directory / kChunkTableFileName;
+  }
   [[nodiscard]] std::optional<NodeId> find_node(std::string_view name) const;
   [[nodiscard]] std::optional<SurfaceId> find_surface(std::string_view name) const;
   [[nodiscard]] std::optional<AssetId> find_asset(std::string_view name) const;

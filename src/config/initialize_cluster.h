@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "config/cluster_config.h"
+#include "config/cluster_file.h"
 
 namespace cuelock {
 
@@ -21,7 +22,7 @@ struct InitOptions {
   std::uint64_t media_bytes = 0;
   /// By default the smallest lead of at least 3 frames and 50 ms.
   std::optional<std::int64_t> lead_frames;
-  std::int64_t decode_us = 200;
+  std::int64_t decode_us = kDefaultDecodeUs;
 };
 
 /// Creates a cluster whose nodes all run on this machine, and returns its loaded configuration.

@@ -1,0 +1,229 @@
+#include "config/cluster_file.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+#include <map>
+#include <set>
+
+#include "config/table_reader.h"
+#include "system/files.h"
+
+namespace cuelock {
+namespace {
+
+constexpr std::string_view kFileName = "cluster.toml";
+constexpr std::int64_t kFormatVersion = 1;
+constexpr std::uint16_t kDefaultClusterPort = 7810;
+constexpr std::uint16_t kDefaultHttpPort = 7811;
+constexpr std::uint16_t kDefaultOscPort = 7812;
+
+constexpr std::string_view kSettingsTemplate =
+    R"(# Every machine needs the same copy of this file. Stop all nodes before you change it.
+version = {}
+cluster_id = "{}"
+
+# Frames per second: an integer, or a fraction such as "60000/1001".
+frame_rate = "{}"
+# A cue that arrives during frame n runs at frame n + lead_frames.
+lead_frames = {}
+# The CPU time that each player spends on decoding one frame, in microseconds.
+decode_us = {}
+# Runs the "-a" and the "-b" players on different halves of the cores.
+# Set it to false when they are on different machines.
+split_player_cores = {}
+)";
+
+/// Rejects a socket address or a data directory that is used twice.
+class ResourceRegistry {
+ public:
+  void register_resource(const std::string& resource, const NodeConfig& node,
+                         const TableReader& table, std::string_view key) {
+    const auto [entry, inserted] = owners_.emplace(resource, node.name);
+    if (inserted) return;
+    table.reject_key(key, fmt::format("is a duplicate: {} uses {}", entry->second, resource));
+  }
+
+ private:
+  std::map<std::string, std::string> owners_;
+};
+
+bool is_valid_host(const std::string& host) {
+  // The resolver would accept "10.1" and read "010.0.0.1" as octal.
+  if (host.find_first_not_of("0123456789.") == std::string::npos) {
+    in_addr address{};
+    return ::inet_pton(AF_INET, host.c_str(), &address) == 1 && address.s_addr != INADDR_ANY;
+  }
+  return std::ranges::all_of(host, [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '-' || character == '_' || character == '.';
+  });
+}
+
+std::vector<std::string_view> list_node_keys(Role role) {
+  if (role == Role::kPlayer) return {"host", "cluster_port", "data_directory", "media_directory"};
+  if (role == Role::kSink) return {"host", "cluster_port", "http_port", "data_directory"};
+  return {"host", "cluster_port", "http_port", "osc_port", "data_directory"};
+}
+
+NodeConfig read_node(const TableReader& nodes, const ClusterConfig& config, NodeId id,
+                     ResourceRegistry& registry) {
+  NodeConfig node = make_default_node(config.rig, id);
+  const TableReader table = nodes.get_table(node.name);
+  table.reject_unknown_keys(list_node_keys(node.role));
+  node.host = table.get_string("host");
+  if (!is_valid_host(node.host)) {
+    table.reject_key(
+        "host",
+        fmt::format("is {:?}; it must be the IPv4 address or the name of one machine", node.host));
+  }
+
+  const auto read_port = [&](std::string_view key, std::uint16_t& port) {
+    if (port == 0) return;
+    port = table.get_integer(key, {1, UINT16_MAX}, port);
+    registry.register_resource(fmt::format("{}:{}", node.host, port), node, table, key);
+  };
+  read_port("cluster_port", node.cluster_port);
+  read_port("http_port", node.http_port);
+  read_port("osc_port", node.osc_port);
+
+  const auto read_directory = [&](std::string_view key, std::filesystem::path& path) {
+    if (path.empty()) return;
+    path = config.directory / table.get_string(key, path);
+    if (!path.has_filename()) path = path.parent_path();
+  };
+  read_directory("data_directory", node.data_directory);
+  read_directory("media_directory", node.media_directory);
+
+  // Machines may each use the same path, but all loopback addresses are one machine.
+  const std::string machine = node.host.starts_with("127.") ? "localhost" : node.host;
+  registry.register_resource(
+      fmt::format("{} on {}", node.data_directory.lexically_normal().string(), machine), node,
+      table, "data_directory");
+  if (node.role != Role::kPlayer) {
+    node.marker_path =
+        fmt::format("/dev/shm/cuelock-{}-{}-{}.marker", ::geteuid(), config.cluster_id, node.name);
+  }
+  return node;
+}
+
+void read_nodes(const TableReader& root, ClusterConfig& config) {
+  const TableReader nodes = root.get_table("nodes");
+  Rig& rig = config.rig;
+  const auto is_listed = [&](NodeId node) { return nodes.contains(rig.get_node_name(node)); };
+  rig.voter_count = kMaxVoterCount;
+  rig.voter_count = std::ranges::count_if(rig.list_nodes(Role::kVoter), is_listed);
+  if (!is_valid_voter_count(rig.voter_count)) {
+    root.reject_key("nodes", fmt::format("has {} voters; it must have 1, 3 or 5, from voter-0 up",
+                                         rig.voter_count));
+  }
+
+  std::set<std::string> names;
+  for (NodeId node; node.value < rig.get_node_count(); ++node) {
+    names.insert(rig.get_node_name(node));
+  }
+  for (const std::string& name : nodes.list_keys()) {
+    if (names.contains(name)) continue;
+    nodes.reject_key(name, fmt::format("is not a node of this rig; expected voter-0 to voter-{}, "
+                                       "sink, or a surface name followed by -a or -b",
+                                       rig.voter_count - 1));
+  }
+  ResourceRegistry registry;
+  for (NodeId node; node.value < rig.get_node_count(); ++node) {
+    config.nodes.push_back(read_node(nodes, config, node, registry));
+  }
+}
+
+std::vector<Surface> read_surfaces(const TableReader& root) {
+  std::vector<Surface> surfaces;
+  std::set<std::string> names;
+  for (const TableReader& table : root.get_tables("surfaces", kMaxSurfaceCount)) {
+    table.reject_unknown_keys({"name", "optional"});
+    surfaces.push_back({table.get_name("name"), table.get_boolean("optional", false)});
+    if (!names.insert(surfaces.back().name).second) table.reject_key("name", "is a duplicate");
+  }
+  return surfaces;
+}
+
+void read_settings(const TableReader& root, ClusterConfig& config) {
+  config.cluster_id = root.get_name("cluster_id");
+  const auto frame_rate = parse_frame_rate(root.get_number_text("frame_rate"));
+  if (!frame_rate) root.reject_key("frame_rate", "is invalid: " + frame_rate.error().message);
+  config.rig.frame_rate = *frame_rate;
+  config.rig.lead_frames = root.get_integer("lead_frames", {kMinLeadFrames, kMaxLeadFrames},
+                                            get_default_lead_frames(*frame_rate));
+  config.decode_us =
+      root.get_integer("decode_us", {0, get_max_decode_us(*frame_rate)}, kDefaultDecodeUs);
+  config.split_player_cores = root.get_boolean("split_player_cores", false);
+}
+
+std::string format_node(const NodeConfig& node) {
+  std::string text = fmt::format("\n[nodes.{}]\nhost = {:?}\ncluster_port = {}\n", node.name,
+                                 node.host, node.cluster_port);
+  if (node.http_port != 0) text += fmt::format("http_port = {}\n", node.http_port);
+  if (node.osc_port != 0) text += fmt::format("osc_port = {}\n", node.osc_port);
+  text += fmt::format("data_directory = {:?}\n", node.data_directory.string());
+  if (!node.media_directory.empty()) {
+    text += fmt::format("media_directory = {:?}\n", node.media_directory.string());
+  }
+  return text;
+}
+
+}  // namespace
+
+bool is_valid_voter_count(std::size_t voter_count) {
+  return voter_count % 2 == 1 && voter_count <= kMaxVoterCount;
+}
+
+std::int64_t get_default_lead_frames(FrameRate frame_rate) {
+  return std::max<std::int64_t>(3, frame_rate.count_frames(50ms));
+}
+
+std::int64_t get_max_decode_us(FrameRate frame_rate) {
+  return frame_rate.get_period() / 1us;
+}
+
+NodeConfig make_default_node(const Rig& rig, NodeId node) {
+  NodeConfig config{.id = node,
+                    .name = rig.get_node_name(node),
+                    .role = rig.get_role(node),
+                    .cluster_port = kDefaultClusterPort};
+  config.data_directory = "data/" + config.name;
+  if (config.role == Role::kPlayer) config.media_directory = "media/" + config.name;
+  if (config.role != Role::kPlayer) config.http_port = kDefaultHttpPort;
+  if (config.role == Role::kVoter) config.osc_port = kDefaultOscPort;
+  return config;
+}
+
+Result<ClusterConfig> read_cluster_file(const std::filesystem::path& directory) {
+  ClusterConfig config{.directory = directory};
+  const auto read_root = [&](const TableReader& root) {
+    root.reject_unknown_keys({"version", "cluster_id", "frame_rate", "lead_frames", "decode_us",
+                              "split_player_cores", "surfaces", "nodes"});
+    read_settings(root, config);
+    config.rig.surfaces = read_surfaces(root);
+    read_nodes(root, config);
+  };
+  return read_toml_file(directory / kFileName, kFormatVersion, read_root).map([&] {
+    return std::move(config);
+  });
+}
+
+void write_cluster_file(const ClusterConfig& config) {
+  std::string text = fmt::format(kSettingsTemplate, kFormatVersion, config.cluster_id,
+                                 format_frame_rate(config.rig.frame_rate), config.rig.lead_frames,
+                                 config.decode_us, config.split_player_cores);
+  text +=
+      "\n# The cue log refers to surfaces by their order here. An optional surface leaves\n"
+      "# service by itself while it is dark; any other blocks the cues that address it.";
+  for (const Surface& surface : config.rig.surfaces) {
+    text +=
+        fmt::format("\n[[surfaces]]\nname = {:?}\noptional = {}\n", surface.name, surface.optional);
+  }
+  text += "\n# A host is an IPv4 address or a name. Directories are relative to this file.";
+  for (const NodeConfig& node : config.nodes) text += format_node(node);
+  write_file(config.directory / kFileName, text);
+}
+
+}  // namespace cuelock

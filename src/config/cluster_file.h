@@ -1,0 +1,30 @@
+#pragma once
+
+// cluster.toml; docs/configuration.md lists its keys.
+
+#include <cstdint>
+#include <filesystem>
+
+#include "config/cluster_config.h"
+
+namespace cuelock {
+
+/// A frame is rendered during the tick before it, so no cue can meet a smaller lead.
+inline constexpr std::int64_t kMinLeadFrames = 2;
+inline constexpr std::int64_t kMaxLeadFrames = 600;
+inline constexpr std::int64_t kDefaultDecodeUs = 200;
+
+[[nodiscard]] bool is_valid_voter_count(std::size_t voter_count);
+/// The smallest lead of at least 3 frames and 50 ms.
+[[nodiscard]] std::int64_t get_default_lead_frames(FrameRate frame_rate);
+/// The duration of one frame.
+[[nodiscard]] std::int64_t get_max_decode_us(FrameRate frame_rate);
+/// The default ports, and the default directories as relative paths. It has no host and no marker.
+[[nodiscard]] NodeConfig make_default_node(const Rig& rig, NodeId node);
+
+/// The result has no manifest, assets or secrets.
+[[nodiscard]] Result<ClusterConfig> read_cluster_file(const std::filesystem::path& directory);
+/// Writes the paths of the nodes as they are. Throws std::system_error.
+void write_cluster_file(const ClusterConfig& config);
+
+}  // namespace cuelock

@@ -1,0 +1,179 @@
+#include "config/initialize_cluster.h"
+
+#include <algorithm>
+#include <random>
+
+#include "config/manifest_file.h"
+#include "config/secrets.h"
+#include "media/sample_media.h"
+#include "storage/log_format.h"
+#include "system/files.h"
+
+namespace cuelock {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint64_t kMaxMediaBytes = 4'000'000'000'000;
+constexpr std::size_t kClusterIdBytes = 8;
+
+template <std::integral Integer>
+Result<> check_range(std::string_view option, Integer value, std::type_identity_t<Integer> minimum,
+                     std::type_identity_t<Integer> maximum) {
+  if (value >= minimum && value <= maximum) return {};
+  return make_error("{} is {}; it must be from {} to {}", option, value, minimum, maximum);
+}
+
+Result<> validate_options(const InitOptions& options) {
+  if (!is_valid_voter_count(options.voter_count)) {
+    return make_error("--voters is {}; it must be 1, 3 or 5", options.voter_count);
+  }
+  for (const Result<>& result :
+       {check_range("--surfaces", options.surface_count, 1, kMaxSurfaceCount),
+        check_range("--assets", options.asset_count, 1, kMaxAssetCount),
+        check_range("--media-bytes", options.media_bytes, 0, kMaxMediaBytes),
+        check_range("--lead-frames", options.lead_frames.value_or(kMinLeadFrames), kMinLeadFrames,
+                    kMaxLeadFrames),
+        check_range("--decode-us", options.decode_us, 0, get_max_decode_us(options.frame_rate))}) {
+    if (!result) return result;
+  }
+  return {};
+}
+
+/// Gives the nodes consecutive addresses in a random /21 network inside 127.0.0.0/8, so that
+/// several clusters can use the same ports. It avoids 127.0.0.0/16, where system services listen.
+void assign_loopback_hosts(std::vector<NodeConfig>& nodes) {
+  constexpr std::size_t kHostsPerSubnet = 250;
+  constexpr std::size_t kSubnetsPerCluster = 8;
+  std::random_device random;
+  const std::size_t second_octet = 1 + (random() % 254);
+  const std::size_t first_subnet = random() % (256 / kSubnetsPerCluster) * kSubnetsPerCluster;
+  for (NodeConfig& node : nodes) {
+    node.host =
+        fmt::format("127.{}.{}.{}", second_octet, first_subnet + (node.id.value / kHostsPerSubnet),
+                    1 + (node.id.value % kHostsPerSubnet));
+  }
+}
+
+/// The directories of its nodes are relative paths.
+ClusterConfig make_local_config(const fs::path& directory, const InitOptions& options) {
+  ClusterConfig config{.directory = directory,
+                       .cluster_id = generate_random_hex(kClusterIdBytes),
+                       .decode_us = options.decode_us,
+                       .split_player_cores = true};
+  Rig& rig = config.rig;
+  rig.voter_count = options.voter_count;
+  rig.frame_rate = options.frame_rate;
+  rig.lead_frames = options.lead_frames.value_or(get_default_lead_frames(options.frame_rate));
+  for (std::size_t index = 0; index < options.surface_count; ++index) {
+    rig.surfaces.push_back({fmt::format("surface-{}", index)});
+  }
+  const std::uint64_t divisor = options.asset_count * kMediaFrameBytes;
+  const auto frame_count = static_cast<std::int64_t>((options.media_bytes + divisor - 1) / divisor);
+  for (std::size_t index = 0; index < options.asset_count; ++index) {
+    rig.assets.push_back(
+        {fmt::format("asset-{}", index), std::max(frame_count, kMinSampleFrameCount)});
+  }
+  for (NodeId node; node.value < rig.get_node_count(); ++node) {
+    config.nodes.push_back(make_default_node(rig, node));
+  }
+  assign_loopback_hosts(config.nodes);
+  return config;
+}
+
+/// Writes the media once, and gives the other players hard links to it.
+void write_media(const ClusterConfig& config) {
+  const auto players = config.rig.list_nodes(Role::kPlayer);
+  const fs::path source = config.directory / config.get_node(players.front()).media_directory;
+  write_manifest_file(config.directory,
+                      write_sample_media(config.rig.assets, config.get_chunk_table_path(), source));
+  for (const NodeId player : std::span(players).subspan(1)) {
+    const fs::path target = config.directory / config.get_node(player).media_directory;
+    fs::create_directories(target);
+    for (const Asset& asset : config.rig.assets) {
+      fs::create_hard_link(get_asset_path(source, asset), get_asset_path(target, asset));
+    }
+  }
+}
+
+void write_data_directories(const ClusterConfig& config) {
+  for (const NodeConfig& node : config.nodes) {
+    const fs::path data_directory = config.directory / node.data_directory;
+    fs::create_directories(data_directory);
+    if (node.role != Role::kVoter) continue;
+    write_file(data_directory / kLogFileName, make_initial_log_file());
+    sync_parent_directory(data_directory);
+  }
+}
+
+/// Unless it is dismissed, returns a directory that was missing or empty to that state.
+class RollbackGuard {
+ public:
+  explicit RollbackGuard(const fs::path& directory) : directory_(directory) {
+    for (fs::path path = directory; !fs::exists(fs::symlink_status(path));
+         path = path.parent_path()) {
+      missing_directories_.push_back(path);
+    }
+  }
+  RollbackGuard(const RollbackGuard&) = delete;
+  RollbackGuard& operator=(const RollbackGuard&) = delete;
+  ~RollbackGuard() {
+    if (dismissed_) return;
+    std::error_code ignored;
+    for (const auto& entry : fs::directory_iterator(directory_, ignored)) {
+      fs::remove_all(entry, ignored);
+    }
+    for (const fs::path& path : missing_directories_) fs::remove(path, ignored);
+  }
+
+  void dismiss() { dismissed_ = true; }
+
+ private:
+  fs::path directory_;
+  std::vector<fs::path> missing_directories_;
+  bool dismissed_ = false;
+};
+
+Result<> create_cluster(const fs::path& directory, const InitOptions& options) {
+  if (fs::exists(directory) && !(fs::is_directory(directory) && fs::is_empty(directory))) {
+    return make_error("{} exists and is not an empty directory", directory.string());
+  }
+  RollbackGuard rollback(directory);
+  fs::create_directories(directory);
+  // Of two concurrent calls only one creates this, and the other must not remove its files.
+  if (!fs::create_directory(directory / "data")) {
+    rollback.dismiss();
+    return make_error("another process is initializing {}", directory.string());
+  }
+  const ClusterConfig config = make_local_config(directory, options);
+  const std::uint64_t media_bytes = options.asset_count * get_asset_bytes(config.rig.assets[0]);
+  if (const auto available = fs::space(directory).available; media_bytes > available) {
+    return make_error("the sample media needs {} bytes, but {} has {} free", media_bytes,
+                      directory.string(), available);
+  }
+  write_media(config);
+  write_data_directories(config);
+  generate_secrets(directory);
+  // Last, so that no command accepts the directory of an interrupted call.
+  write_cluster_file(config);
+  rollback.dismiss();
+  return {};
+}
+
+}  // namespace
+
+Result<ClusterConfig> initialize_cluster(const fs::path& directory, const InitOptions& options) {
+  if (const auto result = validate_options(options); !result) return tl::unexpected(result.error());
+  try {
+    // Without ".." components, the path names the same directory before and after its creation.
+    const fs::path canonical = fs::weakly_canonical(fs::absolute(directory));
+    return create_cluster(canonical, options).and_then([&] {
+      return load_cluster_config(canonical);
+    });
+  } catch (const std::system_error& error) {
+    return make_error("cannot create a cluster in \"{}\": {}", directory.string(),
+                      error.code().message());
+  }
+}
+
+}  // namespace cuelock

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+#include "media/manifest.h"
+
+namespace cuelock {
+
+/// Reads `directory`/manifest.toml, but not the chunk table.
+[[nodiscard]] Result<Manifest> read_manifest_file(const std::filesystem::path& directory);
+/// Throws std::system_error.
+void write_manifest_file(const std::filesystem::path& directory, const Manifest& manifest);
+
+}  // namespace cuelock

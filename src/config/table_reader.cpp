@@ -1,0 +1,138 @@
+#include "config/table_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+
+#include "system/files.h"
+
+namespace cuelock {
+namespace {
+
+constexpr std::size_t kMaxTomlBytes = 4U << 20U;
+/// toml++ limits the nesting of values, but recurses without a limit on dotted keys.
+constexpr std::size_t kMaxDotsPerLine = 256;
+constexpr std::size_t kMaxNameBytes = 64;
+
+bool is_name_character(unsigned char character) {
+  return std::isalnum(character) != 0 || character == '-' || character == '_';
+}
+
+toml::table parse_toml(std::string_view text) {
+  toml::source_position position{.line = 1};
+  std::size_t dot_count = 0;
+  for (const char character : text) {
+    if (character == '\n') {
+      ++position.line;
+      dot_count = 0;
+    } else if (character == '.' && ++dot_count > kMaxDotsPerLine) {
+      throw toml::parse_error(
+          fmt::format("a line may have at most {} dots", kMaxDotsPerLine).c_str(), position);
+    }
+  }
+  return toml::parse(text);
+}
+
+}  // namespace
+
+template <typename Type>
+const auto& TableReader::get_node(std::string_view key, std::string_view type_name) const {
+  if (!contains(key)) reject_key(key, "is missing");
+  const auto* const node = table_->get_as<Type>(key);
+  if (node == nullptr) reject_key(key, fmt::format("must be {}", type_name));
+  return *node;
+}
+
+void TableReader::reject_unknown_keys(const std::vector<std::string_view>& known_keys) const {
+  for (const std::string& key : list_keys()) {
+    if (std::ranges::find(known_keys, key) != known_keys.end()) continue;
+    reject_key(key, fmt::format("is not a known key; expected {}", fmt::join(known_keys, ", ")));
+  }
+}
+
+std::vector<std::string> TableReader::list_keys() const {
+  std::vector<std::string> keys;
+  for (const auto& [key, value] : *table_) keys.emplace_back(key.str());
+  return keys;
+}
+
+std::int64_t TableReader::get_integer(std::string_view key, IntegerRange range,
+                                      std::optional<std::int64_t> fallback) const {
+  if (fallback && !contains(key)) return *fallback;
+  const std::int64_t value = get_node<std::int64_t>(key, "an integer").get();
+  if (value < range.minimum || value > range.maximum) {
+    reject_key(key,
+               fmt::format("is {}; it must be from {} to {}", value, range.minimum, range.maximum));
+  }
+  return value;
+}
+
+bool TableReader::get_boolean(std::string_view key, bool fallback) const {
+  return contains(key) ? get_node<bool>(key, "true or false").get() : fallback;
+}
+
+std::string TableReader::get_string(std::string_view key,
+                                    const std::optional<std::string>& fallback) const {
+  if (fallback && !contains(key)) return *fallback;
+  std::string value = get_node<std::string>(key, "a string in quotes").get();
+  if (value.empty()) reject_key(key, "is empty");
+  return value;
+}
+
+std::string TableReader::get_name(std::string_view key) const {
+  std::string name = get_string(key);
+  if (name.size() > kMaxNameBytes || name.starts_with('-') ||
+      !std::ranges::all_of(name, is_name_character)) {
+    reject_key(key, fmt::format("is {:?}; it must have at most {} ASCII letters, digits, '-' or "
+                                "'_', and not start with '-'",
+                                name, kMaxNameBytes));
+  }
+  return name;
+}
+
+std::string TableReader::get_number_text(std::string_view key) const {
+  const std::optional<double> number = (*table_)[key].value<double>();
+  return number ? fmt::format("{}", *number) : get_string(key);
+}
+
+TableReader TableReader::get_table(std::string_view key) const {
+  return TableReader(get_node<toml::table>(key, "a table"), fmt::format("{}{}.", prefix_, key));
+}
+
+std::vector<TableReader> TableReader::get_tables(std::string_view key,
+                                                 std::size_t max_count) const {
+  const toml::array& array = get_node<toml::array>(key, "an array of tables");
+  if (!array.is_array_of_tables() || array.size() > max_count) {
+    reject_key(key, fmt::format("must be an array of 1 to {} tables", max_count));
+  }
+  std::vector<TableReader> tables;
+  for (const toml::node& element : array) {
+    tables.emplace_back(*element.as_table(), fmt::format("{}{}[{}].", prefix_, key, tables.size()));
+  }
+  return tables;
+}
+
+void TableReader::reject_key(std::string_view key, std::string_view problem) const {
+  const toml::node* const node = contains(key) ? table_->get(key) : table_;
+  throw toml::parse_error(fmt::format("{}{} {}", prefix_, key, problem).c_str(), node->source());
+}
+
+Result<> read_toml_file(const std::filesystem::path& path, std::int64_t version,
+                        const std::function<void(const TableReader&)>& read_root) {
+  const auto text = read_file(path, kMaxTomlBytes);
+  if (!text) return tl::unexpected(text.error());
+  try {
+    const toml::table table = parse_toml(*text);
+    const TableReader root(table);
+    if (const auto actual = root.get_integer("version", {1, INT32_MAX}); actual != version) {
+      root.reject_key("version", fmt::format("is {}; this program reads only {}", actual, version));
+    }
+    read_root(root);
+    return {};
+  } catch (const toml::parse_error& error) {
+    return make_error("{}:{}: {}", path.string(), error.source().begin.line, error.description());
+  }
+}
+
+}  // namespace cuelock

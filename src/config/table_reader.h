@@ -1,0 +1,65 @@
+#pragma once
+
+#include <toml++/toml.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace cuelock {
+
+struct IntegerRange {
+  std::int64_t minimum = 0;
+  std::int64_t maximum = 0;
+};
+
+/// Typed access to one table of a TOML file. A key without a fallback is required. Every error is
+/// thrown with its line, and `read_toml_file` turns it into an Error.
+class TableReader {
+ public:
+  /// `prefix` precedes keys in messages, for example "nodes.sink.".
+  explicit TableReader(const toml::table& table, std::string prefix = {})
+      : table_(&table), prefix_(std::move(prefix)) {}
+
+  /// Call this before reading values, so that a misspelled key is not reported as a missing one.
+  void reject_unknown_keys(const std::vector<std::string_view>& known_keys) const;
+  [[nodiscard]] std::vector<std::string> list_keys() const;
+  [[nodiscard]] bool contains(std::string_view key) const { return table_->contains(key); }
+
+  [[nodiscard]] std::int64_t get_integer(std::string_view key, IntegerRange range,
+                                         std::optional<std::int64_t> fallback = {}) const;
+  [[nodiscard]] bool get_boolean(std::string_view key, bool fallback) const;
+  /// The result is not empty.
+  [[nodiscard]] std::string get_string(std::string_view key,
+                                       const std::optional<std::string>& fallback = {}) const;
+  /// A string that needs no quoting as a file name, a TOML key, a URL segment or a CSV field.
+  [[nodiscard]] std::string get_name(std::string_view key) const;
+  /// A string, or a number converted to one.
+  [[nodiscard]] std::string get_number_text(std::string_view key) const;
+  [[nodiscard]] TableReader get_table(std::string_view key) const;
+  /// An array of 1 to `max_count` tables.
+  [[nodiscard]] std::vector<TableReader> get_tables(std::string_view key,
+                                                    std::size_t max_count) const;
+
+  /// Throws "`key` `problem`" with the line of `key`, or that of the table if `key` is absent.
+  [[noreturn]] void reject_key(std::string_view key, std::string_view problem) const;
+
+ private:
+  template <typename Type>
+  [[nodiscard]] const auto& get_node(std::string_view key, std::string_view type_name) const;
+
+  const toml::table* table_;
+  std::string prefix_;
+};
+
+/// Parses a file, checks that its key `version` equals `version`, and calls `read_root`.
+[[nodiscard]] Result<> read_toml_file(const std::filesystem::path& path, std::int64_t version,
+                                      const std::function<void(const TableReader&)>& read_root);
+
+}  // namespace cuelock
