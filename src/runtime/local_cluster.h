@@ -67,6 +67,7 @@ class LocalCluster {
 
  private:
   void stop_nodes(std::span<const NodeId> nodes);
+  void reap_node(NodeId node, Duration timeout);
 
   const ClusterConfig config_;
   const LocalClusterOptions options_;

@@ -1,0 +1,139 @@
+#include "runtime/local_cluster.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <future>
+
+#include "base/invariant.h"
+#include "runtime/child_process.h"
+#include "system/clock.h"
+
+namespace cuelock {
+namespace {
+
+/// The time between SIGTERM and SIGKILL.
+constexpr Duration kTerminationTimeout = 10s;
+
+std::vector<NodeId> list_all_nodes(const ClusterConfig& config) {
+  std::vector<NodeId> nodes(config.nodes.size());
+  std::ranges::transform(config.nodes, nodes.begin(), &NodeConfig::id);
+  return nodes;
+}
+
+std::string describe_exit(int wait_status) {
+  return WIFSIGNALED(wait_status) ? fmt::format("was killed by signal {}", WTERMSIG(wait_status))
+                                  : fmt::format("exited with status {}", WEXITSTATUS(wait_status));
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(ClusterConfig config, LocalClusterOptions options)
+    : config_(std::move(config)), options_(std::move(options)), pids_(config_.nodes.size()) {}
+
+LocalCluster::~LocalCluster() {
+  try {
+    stop_all_nodes();
+  } catch (const std::exception& error) {
+    // The end of the spawner thread kills the remaining children.
+    spdlog::error("cannot stop the nodes in order: {}", error.what());
+  }
+}
+
+void LocalCluster::start_nodes(std::span<const NodeId> nodes) {
+  const NodeId sink = config_.rig.get_sink();
+  for (const NodeId node : nodes) {
+    if (node != sink) start_node(node);
+  }
+  if (std::ranges::find(nodes, sink) != nodes.end()) start_node(sink);
+}
+
+void LocalCluster::start_all_nodes() {
+  start_nodes(list_all_nodes(config_));
+}
+
+void LocalCluster::start_node(NodeId node) {
+  const SpawnOptions spawn_options{
+      .arguments = {options_.executable, "node", config_.directory, config_.get_node(node).name},
+      .output_path = get_log_path(node),
+      .clock_offset =
+          options_.clock_offsets.empty() ? Duration() : options_.clock_offsets.at(node.value)};
+  std::filesystem::create_directories(spawn_options.output_path.parent_path());
+  const auto task = std::make_shared<std::packaged_task<pid_t()>>(
+      [&spawn_options] { return spawn_process(spawn_options); });
+  auto pid = task->get_future();
+
+  const std::scoped_lock lock(mutex_);
+  CUELOCK_INVARIANT(!pids_.at(node.value));
+  spawner_.post_task([task] { (*task)(); });
+  pids_[node.value] = pid.get();
+}
+
+void LocalCluster::signal_node(NodeId node, int signal) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto pid = pids_.at(node.value)) ::kill(*pid, signal);
+}
+
+void LocalCluster::kill_node(NodeId node) {
+  signal_node(node, SIGKILL);
+  reap_node(node, Duration::zero());
+}
+
+void LocalCluster::restart_node(NodeId node) {
+  kill_node(node);
+  start_node(node);
+}
+
+void LocalCluster::stop_all_nodes() {
+  stop_nodes(std::array{config_.rig.get_sink()});
+  stop_nodes(list_all_nodes(config_));
+}
+
+void LocalCluster::stop_nodes(std::span<const NodeId> nodes) {
+  for (const NodeId node : nodes) {
+    signal_node(node, SIGTERM);
+    signal_node(node, SIGCONT);
+  }
+  const LocalTime deadline = read_monotonic_clock() + kTerminationTimeout;
+  for (const NodeId node : nodes) reap_node(node, deadline - read_monotonic_clock());
+}
+
+void LocalCluster::reap_node(NodeId node, Duration timeout) {
+  // The pid is forgotten before it is reaped, so that no thread signals a reused pid.
+  std::unique_lock lock(mutex_);
+  const auto pid = std::exchange(pids_.at(node.value), std::nullopt);
+  lock.unlock();
+  if (pid) reap_process(*pid, timeout);
+}
+
+std::vector<NodeExit> LocalCluster::reap_exited_nodes() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<NodeExit> exits;
+  for (NodeId node; node.value < pids_.size(); ++node) {
+    auto& pid = pids_[node.value];
+    int wait_status = 0;
+    if (!pid || ::waitpid(*pid, &wait_status, WNOHANG) == 0) continue;
+    pid.reset();
+    exits.push_back({node, describe_exit(wait_status)});
+  }
+  return exits;
+}
+
+std::optional<pid_t> LocalCluster::get_pid(NodeId node) const {
+  const std::scoped_lock lock(mutex_);
+  return pids_.at(node.value);
+}
+
+std::filesystem::path LocalCluster::get_log_path(NodeId node) const {
+  return config_.directory / "logs" / (config_.get_node(node).name + ".log");
+}
+
+void LocalCluster::remove_markers() const {
+  for (const NodeConfig& node : config_.nodes) {
+    if (!node.marker_path.empty()) std::filesystem::remove(node.marker_path);
+  }
+}
+
+}  // namespace cuelock

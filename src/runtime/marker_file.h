@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "model/devices.h"
+#include "system/file_descriptor.h"
+
+namespace cuelock {
+
+/// A Marker in a memory-mapped file on tmpfs. A write is a few stores and no system call.
+class MarkerFile {
+ public:
+  /// Creates a missing file and locks it. Throws std::system_error if that fails, in particular
+  /// while another process runs the same node.
+  explicit MarkerFile(const std::filesystem::path& path);
+  MarkerFile(const MarkerFile&) = delete;
+  MarkerFile& operator=(const MarkerFile&) = delete;
+  ~MarkerFile();
+
+  [[nodiscard]] std::optional<Marker> read_marker() const;
+  void write_marker(const std::optional<Marker>& marker);
+
+ private:
+  struct Content;
+
+  FileDescriptor file_;
+  Content* content_ = nullptr;
+};
+
+}  // namespace cuelock
