@@ -1,5 +1,7 @@
 #include "cli/command.h"
 
+#include <iostream>
+
 namespace cuelock {
 
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
@@ -28,7 +30,8 @@ void add_json_flag(CLI::App& command, bool& json) {
 }
 
 void print_error(std::string_view message) {
-  fmt::print(stderr, "cuelock: {}\n", message);
+  // Unlike fmt::print, this does not throw if the stream is closed.
+  std::cerr << fmt::format("cuelock: {}\n", message);
 }
 
 }  // namespace cuelock

@@ -7,6 +7,9 @@ namespace cuelock {
 // Rehearsal
 
 // Cluster setup
+void add_init_command(CLI::App& program);
+void add_up_command(CLI::App& program);
+void add_nodes_command(CLI::App& program);
 
 // Operation
 

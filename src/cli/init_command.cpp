@@ -1,0 +1,57 @@
+#include <memory>
+
+#include "cli/commands.h"
+#include "config/initialize_cluster.h"
+
+namespace cuelock {
+namespace {
+
+struct InitArguments {
+  std::filesystem::path directory;
+  std::string frame_rate = format_frame_rate(FrameRate());
+  InitOptions options;
+};
+
+Result<ExitStatus> run_init(InitArguments arguments) {
+  const auto frame_rate = parse_frame_rate(arguments.frame_rate);
+  if (!frame_rate) return make_error("--frame-rate: {}", frame_rate.error().message);
+  arguments.options.frame_rate = *frame_rate;
+  const auto config = initialize_cluster(arguments.directory, arguments.options);
+  if (!config) return tl::unexpected(config.error());
+  const Rig& rig = config->rig;
+  fmt::print("Created a cluster in {} (surfaces: {}, voters: {}, assets: {}, {} fps).\n",
+             config->directory.string(), rig.surfaces.size(), rig.voter_count, rig.assets.size(),
+             format_frame_rate(rig.frame_rate));
+  fmt::print("Start it with: cuelock up {}\n", arguments.directory.string());
+  return ExitStatus::kSuccess;
+}
+
+}  // namespace
+
+void add_init_command(CLI::App& program) {
+  auto arguments = std::make_shared<InitArguments>();
+  InitOptions& options = arguments->options;
+  CLI::App& command = add_command(program, "init", "Create a cluster directory with sample media",
+                                  [arguments] { return run_init(*arguments); });
+  command.footer(
+      "DIR must be missing or empty. Every node gets a loopback address; edit DIR/cluster.toml\n"
+      "to move nodes to other machines.\n\n"
+      "Example: cuelock init rig --surfaces 4 --voters 3 --frame-rate 59.94");
+  add_directory_argument(command, arguments->directory);
+  command.add_option("--surfaces", options.surface_count, "Surfaces, each with two players")
+      ->capture_default_str();
+  command.add_option("--voters", options.voter_count, "Voters: 1, 3 or 5")->capture_default_str();
+  command
+      .add_option("--frame-rate", arguments->frame_rate,
+                  "Frames per second: 50, 59.94, 60000/1001, ...")
+      ->capture_default_str();
+  command.add_option("--assets", options.asset_count, "Sample assets")->capture_default_str();
+  command.add_option("--media-bytes", options.media_bytes,
+                     "Total size of the assets; each has at least 600 frames of 4,096 bytes");
+  command.add_option("--lead-frames", options.lead_frames,
+                     "Frames from a cue's arrival to its start; default: at least 3 and 50 ms");
+  command.add_option("--decode-us", options.decode_us, "CPU microseconds per player and frame")
+      ->capture_default_str();
+}
+
+}  // namespace cuelock

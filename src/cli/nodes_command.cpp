@@ -1,0 +1,77 @@
+#include <algorithm>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "config/cluster_config.h"
+
+namespace cuelock {
+namespace {
+
+struct NodesArguments {
+  std::filesystem::path directory;
+  bool json = false;
+};
+
+void print_nodes_json(const ClusterConfig& config) {
+  auto nodes = nlohmann::ordered_json::array();
+  for (const NodeConfig& node : config.nodes) {
+    nlohmann::ordered_json object{{"name", node.name},
+                                  {"role", get_role_name(node.role)},
+                                  {"host", node.host},
+                                  {"cluster_port", node.cluster_port},
+                                  {"data_directory", node.data_directory.string()}};
+    if (node.role == Role::kPlayer) {
+      object["surface"] = config.rig.surfaces.at(config.rig.get_surface(node.id).value).name;
+      object["media_directory"] = node.media_directory.string();
+    } else {
+      object["marker_path"] = node.marker_path.string();
+      object["http_url"] = node.get_http_url();
+    }
+    if (node.role == Role::kVoter) object["osc_port"] = node.osc_port;
+    nodes.push_back(std::move(object));
+  }
+  fmt::print("{}\n", nodes.dump(2));
+}
+
+void print_nodes_table(const ClusterConfig& config) {
+  std::size_t name_width = 0;
+  std::size_t host_width = 0;
+  for (const NodeConfig& node : config.nodes) {
+    name_width = std::max(name_width, node.name.size());
+    host_width = std::max(host_width, node.host.size());
+  }
+  const auto print_row = [&](std::string_view name, std::string_view role, std::string_view host,
+                             std::string_view url) {
+    fmt::print("{:{}}  {:6}  {:{}}  {}\n", name, name_width, role, host, host_width, url);
+  };
+  print_row("NAME", "ROLE", "HOST", "HTTP");
+  for (const NodeConfig& node : config.nodes) {
+    print_row(node.name, get_role_name(node.role), node.host,
+              node.role == Role::kPlayer ? "-" : node.get_http_url());
+  }
+}
+
+Result<ExitStatus> run_nodes(const NodesArguments& arguments) {
+  const auto config = load_cluster_config(arguments.directory);
+  if (!config) return tl::unexpected(config.error());
+  if (arguments.json) {
+    print_nodes_json(*config);
+  } else {
+    print_nodes_table(*config);
+  }
+  return ExitStatus::kSuccess;
+}
+
+}  // namespace
+
+void add_nodes_command(CLI::App& program) {
+  auto arguments = std::make_shared<NodesArguments>();
+  CLI::App& command = add_command(program, "nodes", "List the nodes and their addresses",
+                                  [arguments] { return run_nodes(*arguments); });
+  command.footer("It reads only DIR, so it also checks cluster.toml after an edit.");
+  add_directory_argument(command, arguments->directory);
+  add_json_flag(command, arguments->json);
+}
+
+}  // namespace cuelock

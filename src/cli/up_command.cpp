@@ -1,0 +1,78 @@
+#include <csignal>
+#include <cstdio>
+#include <memory>
+
+#include "cli/commands.h"
+#include "runtime/local_cluster.h"
+#include "system/address.h"
+#include "system/notifier.h"
+
+namespace cuelock {
+namespace {
+
+constexpr Duration kExitPollInterval = 100ms;
+
+Result<std::vector<NodeId>> list_local_nodes(const ClusterConfig& config) {
+  std::vector<NodeId> nodes;
+  for (const NodeConfig& node : config.nodes) {
+    const auto address = resolve_address(node.host, node.cluster_port);
+    if (!address) return make_error("{}: {}", node.name, address.error().message);
+    if (is_local_address(address->sin_addr)) nodes.push_back(node.id);
+  }
+  if (nodes.empty()) {
+    return make_error("no node in {} has a host that is an address of this machine",
+                      config.directory.string());
+  }
+  return nodes;
+}
+
+void print_started_nodes(const LocalCluster& cluster, std::span<const NodeId> nodes) {
+  const ClusterConfig& config = cluster.get_config();
+  fmt::print("Started {} of {} nodes, with logs in {}\n", nodes.size(), config.nodes.size(),
+             cluster.get_log_path(nodes.front()).parent_path().string());
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != Role::kPlayer) fmt::print("  {:8} {}\n", node.name, node.get_http_url());
+  }
+  fmt::print("Press Ctrl-C to stop them.\n");
+  std::ignore = std::fflush(stdout);
+}
+
+Result<ExitStatus> run_up(const std::filesystem::path& directory) {
+  const auto config = load_cluster_config(directory);
+  if (!config) return tl::unexpected(config.error());
+  const auto nodes = list_local_nodes(*config);
+  if (!nodes) return tl::unexpected(nodes.error());
+
+  // Reporting a node's exit to a closed pipe must not end the other nodes.
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  const TerminationSignal termination;
+  LocalCluster cluster(*config);
+  cluster.start_nodes(*nodes);
+  print_started_nodes(cluster, *nodes);
+
+  std::size_t running_count = nodes->size();
+  while (!termination.wait_for(kExitPollInterval)) {
+    for (const auto& [node, description] : cluster.reap_exited_nodes()) {
+      print_error(fmt::format("{0} {1}; see {2}. Restart it with: cuelock node {3} {0}",
+                              config->get_node(node).name, description,
+                              cluster.get_log_path(node).string(), directory.string()));
+      --running_count;
+    }
+    if (running_count == 0) return ExitStatus::kFailure;
+  }
+  return ExitStatus::kSuccess;
+}
+
+}  // namespace
+
+void add_up_command(CLI::App& program) {
+  auto directory = std::make_shared<std::filesystem::path>();
+  CLI::App& command = add_command(program, "up", "Run every node whose host is this machine",
+                                  [directory] { return run_up(*directory); });
+  command.footer(
+      "Each node is a child process that logs to DIR/logs/NAME.log. A node that ends is reported\n"
+      "and not restarted. SIGINT or SIGTERM stops all nodes, the sink first.");
+  add_directory_argument(command, *directory);
+}
+
+}  // namespace cuelock
