@@ -1,0 +1,230 @@
+/* The cue path: stamp, commit, feed, hold, release, acknowledge, reschedule and cancel.
+ *
+ * Raft is abstract. The leader of term 1 starts from any prefix of term 0's log that contains the
+ * committed entries. The leader of term 0 never learns of this and keeps running, as it would
+ * after a pause. Steps interleave freely with the clock, so any step can take any time. */
+
+#include "common.pml"
+
+#ifndef REQUESTS
+#define REQUESTS 1
+#endif
+#ifndef CANCEL
+#define CANCEL 0 /* If 1, the last request cancels request 0. */
+#endif
+#ifndef SURFACES
+#define SURFACES 1
+#endif
+#ifndef FRAMES
+#define FRAMES 2
+#endif
+#ifndef ROUNDS
+#define ROUNDS 2 /* Rounds after the initial one, over both terms. */
+#endif
+#ifndef TERMS
+#define TERMS 2 /* 1 or 2. */
+#endif
+#ifndef RESTARTS
+#define RESTARTS 1
+#endif
+#ifndef FEED
+#define FEED 0 /* If 0, every node holds every entry, which permits more releases in fewer states. */
+#endif
+#ifndef POWER_LOSS
+#define POWER_LOSS 0 /* If 1, a restart of the sink may lose its marker and its release. */
+#endif
+
+mtype = {
+  ACT_ON_COMMIT, IGNORE_ROUND, IGNORE_INCARNATION, RELEASE_UNCOMMITTED, RELEASE_BELOW_RESCHEDULE,
+  NO_SINK_HOLD, NO_PLAYER_HOLD, HOLD_BY_INDEX, NO_CUTOFF, CUTOFF_OF_LAST_ENTRY, NO_MARKER,
+  FEED_IGNORES_TERM, CONFIRM_ON_HOLD, CONFIRM_AFTER_RENDER, CONFIRM_ANY_SURFACE,
+  CONFIRM_BY_CUE_INDEX, ANSWER_BEFORE_COMMIT, OVERWRITE_OUTCOME, ACCEPT_STALE_REPORT,
+  KEEP_ROUND_AFTER_RESTART, MOVE_RELEASED, MOVE_DECIDED, PRESENT_WITHOUT_MARKER,
+  STAMP_LATE_CANCEL, MOVE_CANCEL_PAST_TARGET, LIMIT_LOST_RELEASE, LIMIT_LOST_CANCEL,
+  REACH_ACKNOWLEDGED
+};
+
+PROPERTY only_committed_runs;   /* Every node's release is in the committed log. */
+PROPERTY release_is_held;       /* Every node has the entries that the sink has released. */
+PROPERTY history_is_final;      /* What has run is what the sink's release says has run. */
+PROPERTY acknowledged_runs;     /* An acknowledged cue runs on every node at its frame. */
+PROPERTY refused_never_runs;
+PROPERTY cancelled_never_runs;
+PROPERTY answer_is_final;
+PROPERTY unreachable;
+
+/* A position encodes (term, index) so that integer order is Raft's order of logs. */
+#define LOG_SIZE (1 + 2 * REQUESTS + ROUNDS)
+#define TERM(position) ((position) / LOG_SIZE)
+#define INDEX(position) ((position) % LOG_SIZE)
+#define POSITION(term, index) ((index) <= fork_index -> (index) : (term) * LOG_SIZE + (index))
+#define CONTAINS(last, position) \
+  (INDEX(position) <= INDEX(last) && POSITION(TERM(last), INDEX(position)) == (position))
+
+/* In place of an operation, each position stores the result of the log up to it: for each request
+ * its frame, 0 if it is absent, or REFUSED. An answer is a frame, REFUSED or UNCONFIRMED. */
+#define REFUSED (FRAMES + 1)
+#define UNCONFIRMED (FRAMES + 2)
+#define CONFIRMED (FRAMES + 3)
+#define FRAME(position, request) schedule[(position) * REQUESTS + (request)]
+#define IS_FRAME(value) ((value) >= 1 && (value) <= FRAMES)
+#define LAST (REQUESTS - 1)
+#define RUN_FRAME(position, request) \
+  (CANCEL && (request) == 0 && IS_FRAME(FRAME(position, LAST)) -> 0 : FRAME(position, request))
+byte schedule[TERMS * LOG_SIZE * REQUESTS];
+byte fork_index = LOG_SIZE; /* The last index that both terms share. */
+#define IS_ELECTED(term) ((term) == 0 || fork_index < LOG_SIZE)
+
+typedef Leader {
+  byte last_index;
+  byte commit_index;
+  byte round;
+  byte request_index[REQUESTS];
+  byte outcome_index[REQUESTS];
+  byte outcome[REQUESTS]
+}
+Leader leaders[TERMS];
+
+/* The ReleaseRequest of each round. It is never removed, so the sink can receive it at any later
+ * time, repeatedly or never. Round 0 is established in the initial state. */
+#define ROUND_COUNT (TERMS * (ROUNDS + 1))
+#define FIRST_ROUND(term) ((term) * (ROUNDS + 1))
+typedef ReleaseRequest {
+  byte opened;
+  byte incarnation;
+  byte reschedule_index;
+  byte release_index; /* Of the Reschedule entry. */
+  byte limit
+}
+ReleaseRequest requests[ROUND_COUNT];
+byte opened_count;
+
+/* The ReleaseReport in transit to each leader; incarnation 0 means none. */
+typedef ReleaseReport {
+  byte incarnation;
+  byte release_index;
+  byte result[REQUESTS]
+}
+ReleaseReport reports[TERMS];
+
+/* Node 0 is the sink, and node s the ready player of surface s. */
+#define SINK 0
+byte last_position[SURFACES + 1];
+byte release[SURFACES + 1];
+#define HAS_ENTRIES(node, position) (!FEED || CONTAINS(last_position[node], position))
+
+byte sink_incarnation = 1;
+byte sink_round;
+bool presenting = true;
+byte released_by[REQUESTS]; /* The index of the first release that contained the request. */
+byte results[REQUESTS];
+
+byte current_frame; /* The last frame whose cutoff has passed. */
+
+/* History variables, which only the properties read. The first two are sets of frames. */
+byte presented[REQUESTS];
+byte ran_everywhere[REQUESTS];
+byte answers[REQUESTS];
+byte release_lost[REQUESTS];
+
+/* Temporaries of one d_step. */
+hidden byte r, n, value, position, node_count, permitted;
+
+#define IS_COMMITTED(position) \
+  (CONTAINS(POSITION(0, leaders[0].commit_index), position) || \
+   CONTAINS(POSITION(TERMS - 1, leaders[TERMS - 1].commit_index), position))
+#define HAS_PASSED(frame) ((frame) >= 1 && (frame) <= current_frame)
+/* A released cancel overrides its target's acknowledgement, even if a power loss then undoes it. */
+#define IS_OVERRIDDEN(request) \
+  (CANCEL && (request) == 0 && (IS_FRAME(FRAME(release[SINK], LAST)) || release_lost[LAST]) && \
+   !(IS(LIMIT_LOST_CANCEL) && answers[LAST] == REFUSED))
+
+active proctype monitor() {
+  do
+  :: d_step {
+       for (n : 0 .. SURFACES) {
+         CHECK(only_committed_runs, IS_COMMITTED(release[n]));
+         CHECK(release_is_held, HAS_ENTRIES(n, release[SINK]))
+       }
+       for (r : 0 .. LAST) {
+         CHECK(acknowledged_runs, IMPLIES(HAS_PASSED(answers[r]) && !IS_OVERRIDDEN(r),
+                                          ran_everywhere[r] & BIT(answers[r])));
+         if
+         :: !release_lost[r] || IS(LIMIT_LOST_RELEASE) ->
+            CHECK(refused_never_runs, IMPLIES(answers[r] == REFUSED, !presented[r]))
+         :: else
+         fi;
+         value = RUN_FRAME(release[SINK], r);
+         CHECK(history_is_final,
+               IMPLIES(presenting && !release_lost[r],
+                       presented[r] == (HAS_PASSED(value) -> BIT(value) : 0)))
+       }
+       CHECK(cancelled_never_runs, IMPLIES(CANCEL && IS_FRAME(answers[LAST]) && !release_lost[0],
+                                           !presented[0]));
+       CHECK(unreachable, !(IS(REACH_ACKNOWLEDGED) && HAS_PASSED(answers[0]) &&
+                            IS_FRAME(FRAME(1, 0)) && answers[0] > FRAME(1, 0) && fork_index == 1 &&
+                            requests[sink_round].incarnation > 1))
+     }
+  od
+}
+
+/* Every node evaluates the next frame from its own release. The sink presents only records that
+ * equal its own result, so a player that disagrees leaves its surface blank. */
+active proctype show_clock() {
+  do
+  :: d_step {
+       current_frame < FRAMES ->
+       current_frame++;
+       printf("frame %d is rendered\n", current_frame);
+       for (r : 0 .. LAST) {
+         value = (RUN_FRAME(release[SINK], r) == current_frame);
+         presented[r] = presented[r] | (presenting && value) << current_frame;
+         value = value || !presenting || IS(ACT_ON_COMMIT);
+         for (n : 1 .. SURFACES) { value = value && RUN_FRAME(release[n], r) == current_frame }
+         ran_everywhere[r] = ran_everywhere[r] | value << current_frame
+       }
+       skip
+     }
+  od
+}
+
+#include "cue_path_leader.pml"
+#include "cue_path_sink.pml"
+
+/* The feed delivers any prefix of either leader's log, committed or not, and announcements. */
+proctype feed(byte node) {
+  byte choice;
+  do
+  :: atomic {
+       FEED ->
+       CHOOSE(choice, 1, TERMS * LOG_SIZE - 1);
+       if
+       :: CONTAINS(POSITION(TERM(choice), leaders[TERM(choice)].last_index), choice) &&
+          (choice > last_position[node] ||
+           IS(FEED_IGNORES_TERM) && INDEX(choice) > INDEX(last_position[node])) ->
+          last_position[node] = choice
+       :: else
+       fi;
+       choice = 0
+     }
+  :: d_step {
+       release[SINK] > release[node] && HAS_ENTRIES(node, release[SINK]) ->
+       release[node] = release[SINK]
+     }
+  :: d_step {
+       IS(ACT_ON_COMMIT) && node != SINK && IS_COMMITTED(last_position[node]) ->
+       release[node] = last_position[node]
+     }
+  od
+}
+
+init {
+  byte index;
+  atomic {
+    requests[0].incarnation = sink_incarnation;
+    for (index : 0 .. TERMS - 1) { run leader(index) }
+    for (index : 0 .. SURFACES) { run feed(index) }
+    for (index : 0 .. ROUND_COUNT - 1) { run request_receiver(index) }
+    for (index : 0 .. LAST) { run result_tracker(index) }
+  }
+}

@@ -1,0 +1,100 @@
+/* The sink of cue_path.pml: release, confirm and restart. */
+
+#define HOLDS(node, position) \
+  (IS(HOLD_BY_INDEX) -> INDEX(last_position[node]) >= INDEX(position) \
+                      : HAS_ENTRIES(node, position))
+#define IS_NEWLY_RELEASED(request) (FRAME(position, request) && !FRAME(release[SINK], request))
+
+/* The release step. The sink may choose any permitted index, which includes the highest. */
+inline try_release(number, index) {
+  position = POSITION(number / (ROUNDS + 1), index);
+  permitted = (number == sink_round || IS(IGNORE_ROUND)) &&
+              (requests[number].incarnation == sink_incarnation || IS(IGNORE_INCARNATION)) &&
+              (index >= requests[number].reschedule_index || IS(RELEASE_BELOW_RESCHEDULE)) &&
+              (HOLDS(SINK, position) || IS(NO_SINK_HOLD));
+  for (n : 1 .. SURFACES) { permitted = permitted && (HOLDS(n, position) || IS(NO_PLAYER_HOLD)) }
+  for (r : 0 .. LAST) {
+    /* An entry up to the Reschedule's release_index was released by an earlier incarnation. */
+    if
+    :: IS_NEWLY_RELEASED(r) && HAS_PASSED(FRAME(position, r)) &&
+       !FRAME(POSITION(TERM(position), requests[number].release_index), r) ->
+       permitted = permitted &&
+                   (IS(NO_CUTOFF) || IS(CUTOFF_OF_LAST_ENTRY) && r < LAST && FRAME(position, LAST))
+    :: else
+    fi
+  }
+  if
+  :: permitted ->
+     for (r : 0 .. LAST) { released_by[r] = (IS_NEWLY_RELEASED(r) -> index : released_by[r]) }
+     printf("sink releases index %d in round %d\n", index, number);
+     release[SINK] = position;
+     presenting = true
+  :: else
+  fi
+}
+
+#define HAS_ADOPTED(node, request) \
+  (INDEX(release[node]) >= released_by[request] || IS(CONFIRM_ON_HOLD) || \
+   IS(CONFIRM_BY_CUE_INDEX) && FRAME(release[node], request))
+
+inline try_confirm(request) {
+  value = FRAME(release[SINK], request);
+  node_count = 0;
+  for (n : 1 .. SURFACES) {
+    node_count = node_count +
+                 (HAS_ADOPTED(n, request) && (value > current_frame || IS(CONFIRM_AFTER_RENDER)))
+  }
+  if
+  :: node_count >= (IS(CONFIRM_ANY_SURFACE) -> 1 : SURFACES) ||
+     ran_everywhere[request] & BIT(value) /* The sink has presented the frame. */ ->
+     results[request] = CONFIRMED
+  :: else
+  fi
+}
+
+inline restart_sink(loses_release) {
+  for (r : 0 .. LAST) {
+    results[r] = 0;
+    released_by[r] = (loses_release -> 0 : released_by[r]);
+    release_lost[r] = release_lost[r] || POWER_LOSS && loses_release && FRAME(release[SINK], r)
+  }
+  printf("sink restarts, loses_release %d\n", loses_release);
+  sink_incarnation++;
+  sink_round = 0;
+  if
+  :: loses_release ->
+     release[SINK] = 0;
+     presenting = IS(PRESENT_WITHOUT_MARKER)
+  :: else
+  fi;
+  last_position[SINK] = (FEED -> release[SINK] : 0)
+}
+
+proctype request_receiver(byte number) {
+  byte choice;
+  do
+  :: d_step { requests[number].opened && number > sink_round -> sink_round = number }
+  :: atomic {
+       requests[number].limit > INDEX(release[SINK]) ->
+       CHOOSE(choice, INDEX(release[SINK]) + 1, requests[number].limit);
+       d_step { try_release(number, choice); choice = 0 }
+     }
+  od
+}
+
+proctype result_tracker(byte request) {
+  do
+  :: d_step { !results[request] && IS_FRAME(FRAME(release[SINK], request)) -> try_confirm(request) }
+  :: d_step {
+       !results[request] && HAS_PASSED(FRAME(release[SINK], request)) ->
+       results[request] = UNCONFIRMED
+     }
+  od
+}
+
+active proctype sink_faults() {
+  do
+  :: d_step { sink_incarnation <= RESTARTS -> restart_sink(IS(NO_MARKER)) }
+  :: d_step { sink_incarnation <= RESTARTS && POWER_LOSS -> restart_sink(true) }
+  od
+}
