@@ -1,1 +1,2 @@
-cuelock_add_component(control DEPENDS cuelock_model Boost::headers)
+cuelock_add_component(control
+  DEPENDS cuelock_model cuelock_system Boost::headers PkgConfig::sodium)

@@ -32,7 +32,7 @@ inline constexpr std::size_t kMaxPendingReplyCount = 50'000;
 inline constexpr std::size_t kMaxConnectionCount = 4096;
 /// A connection is not read while it has this many unanswered requests or unsent bytes.
 inline constexpr std::size_t kMaxPipelineDepth = 4096;
-inline constexpr std::size_t kMaxUnsentBytes = 64UL << 10;
+inline constexpr std::size_t kMaxUnsentBytes = 16UL << 10;
 /// From the first to the last byte of a request. An idle connection has no timeout.
 inline constexpr Duration kReceiveTimeout = 10s;
 

@@ -13,7 +13,7 @@
 namespace cuelock {
 
 struct HttpServerOptions {
-  /// An IP address.
+  /// An IPv4 address or a name.
   std::string host;
   /// 0 selects a free port.
   std::uint16_t port = 0;
@@ -32,7 +32,7 @@ struct HttpServerOptions {
 /// parsing and encoding happens there. Every method is thread-safe and does no I/O on connections.
 class HttpServer {
  public:
-  /// Listens and starts the thread, or throws std::system_error. `rig` must outlive the server.
+  /// Listens and starts the thread, or throws std::runtime_error. `rig` must outlive the server.
   HttpServer(const Rig& rig, NodeId node, HttpServerOptions options);
   HttpServer(const HttpServer&) = delete;
   HttpServer& operator=(const HttpServer&) = delete;

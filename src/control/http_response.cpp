@@ -1,0 +1,15 @@
+#include "control/http_response.h"
+
+#include <boost/json/serialize.hpp>
+
+#include "control/reply_json.h"
+
+namespace cuelock {
+
+HttpResponse make_refusal_response(unsigned status, std::string_view reason_code,
+                                   std::string_view message, std::string headers) {
+  return {status, serialize(encode_refusal(reason_code, message, /*final=*/false)),
+          std::move(headers)};
+}
+
+}  // namespace cuelock
