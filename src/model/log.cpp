@@ -17,13 +17,17 @@ LogSlice Log::copy_slice(LogIndex after, LogIndex last) const {
 
 std::vector<LogSlice> Log::copy_train(LogIndex after, LogIndex last) const {
   std::vector<LogSlice> train;
-  while (train.empty() || (after < last && train.size() < kMaxTrainLength)) {
+  std::size_t datagram_count = 0;
+  while (train.empty() || (after < last && datagram_count < kMaxTrainLength)) {
     auto end = after;
-    for (std::size_t byte_count = 0; end < last; ++end) {
-      byte_count += get_entry(end + 1).payload->size() + kEntryOverheadBytes;
-      if (byte_count > kDatagramPayloadBudget && end > after) break;
+    std::size_t slice_bytes = 0;
+    for (; end < last; ++end) {
+      const auto entry_bytes = get_entry(end + 1).payload->size() + kEntryOverheadBytes;
+      if (slice_bytes + entry_bytes >= kDatagramPayloadBudget && end > after) break;
+      slice_bytes += entry_bytes;
     }
     train.push_back(copy_slice(after, end));
+    datagram_count += 1 + (slice_bytes / kDatagramPayloadBudget);
     after = end;
   }
   return train;
@@ -40,9 +44,7 @@ std::optional<LogIndex> Log::find_conflict(const LogSlice& slice) const {
 
 void Log::merge_slice(const LogSlice& slice) {
   CUELOCK_INVARIANT(contains(slice.previous));
-  if (const auto conflict = find_conflict(slice)) {
-    entries_.resize(static_cast<std::size_t>(conflict->value - 1));
-  }
+  if (const auto conflict = find_conflict(slice)) truncate_after(*conflict - 1);
   if (const auto missing_count = slice.get_last_index() - get_last_index(); missing_count > 0) {
     entries_.insert(entries_.end(), slice.entries.end() - missing_count, slice.entries.end());
   }

@@ -62,6 +62,7 @@ class Log {
   /// `contains(slice.previous)`.
   void merge_slice(const LogSlice& slice);
   void append_entry(LogEntry entry) { entries_.push_back(std::move(entry)); }
+  void truncate_after(LogIndex last) { entries_.resize(static_cast<std::size_t>(last.value)); }
 
  private:
   std::deque<LogEntry> entries_;

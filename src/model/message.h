@@ -95,7 +95,7 @@ struct ReleaseRequest {
   LogIndex reschedule_index;
   /// The last committed timed entry.
   LogPosition limit;
-  /// `last_index` of the last committed Outcome. The sink may forget results up to it.
+  /// `last_index` of the last Outcome in the leader's log.
   LogIndex decided_index;
   SurfaceSet out_of_service;
   VoterSet healthy_voters;
@@ -183,6 +183,8 @@ struct ClockBound {
 };
 
 struct ClockReply {
+  /// The process whose clock `probe_sent_at` was read from.
+  Incarnation prober;
   LocalTime probe_sent_at;
   /// If false, only `bound` is meaningful.
   bool locked = false;

@@ -1,0 +1,1 @@
+cuelock_add_component(storage DEPENDS cuelock_wire)

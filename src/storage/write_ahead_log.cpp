@@ -1,0 +1,66 @@
+#include "storage/write_ahead_log.h"
+
+#include <stdexcept>
+
+#include "wire/operation_codec.h"
+
+namespace cuelock {
+
+WriteAheadLog::WriteAheadLog(NodeContext& context, Disk& disk, std::optional<LogFileTail> stop_at)
+    : context_(context), disk_(disk) {
+  const auto bytes = disk.read_log();
+  auto stored = parse_log_file(bytes, stop_at);
+  if (!stored) throw std::runtime_error(stored.error().message);
+  log_ = std::move(stored->log);
+  hard_state_ = stored->hard_state;
+  durable_ = {hard_state_, log_.get_last_index(), stored->tail};
+  if (stored->damaged) {
+    context_.record_event("log_file_damaged");
+    hard_state_.complete = false;
+    erase_end_ = (bytes.find_last_not_of('\0') / kDiskBlockBytes + 1) * kDiskBlockBytes;
+  }
+}
+
+Duration WriteAheadLog::get_sync_duration() const {
+  return std::max(last_sync_duration_, in_progress_ ? context_.now - write_start_ : Duration());
+}
+
+LogIndex WriteAheadLog::append_operation(const Operation& operation) {
+  log_.append_entry(encode_entry(hard_state_.term, operation));
+  return log_.get_last_index();
+}
+
+std::optional<LogIndex> WriteAheadLog::merge_slice(const LogSlice& slice) {
+  const auto conflict = log_.find_conflict(slice);
+  if (conflict) {
+    context_.record_event("log_suffix_replaced");
+    durable_.last_index = std::min(durable_.last_index, *conflict - 1);
+    if (in_progress_) in_progress_->last_index = std::min(in_progress_->last_index, *conflict - 1);
+  }
+  log_.merge_slice(slice);
+  return conflict;
+}
+
+bool WriteAheadLog::finish_write() {
+  if (!in_progress_ || disk_.get_write_state() != Disk::WriteState::kSynced) return false;
+  durable_ = *in_progress_;
+  in_progress_.reset();
+  last_sync_duration_ = context_.now - write_start_;
+  return true;
+}
+
+void WriteAheadLog::start_write() {
+  const auto last_index = log_.get_last_index();
+  if (in_progress_ || (durable_.last_index == last_index && durable_.hard_state == hard_state_)) {
+    return;
+  }
+  auto tail = durable_.tail;
+  auto blocks = encode_log_blocks(
+      {hard_state_, log_.copy_slice(durable_.last_index, last_index), context_.incarnation}, tail);
+  blocks.resize(std::max(tail.offset, std::exchange(erase_end_, 0)) - durable_.tail.offset);
+  in_progress_ = {hard_state_, last_index, tail};
+  write_start_ = context_.now;
+  disk_.start_write(durable_.tail.offset, std::move(blocks));
+}
+
+}  // namespace cuelock

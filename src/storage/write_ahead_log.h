@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+
+#include "model/devices.h"
+#include "model/node.h"
+#include "storage/log_format.h"
+
+namespace cuelock {
+
+/// A log and hard state in memory, and the background writes that make them durable. One write is
+/// in progress at a time, and the next one takes every change made meanwhile.
+class WriteAheadLog {
+ public:
+  /// What a completed write has made durable.
+  struct Checkpoint {
+    HardState hard_state;
+    /// The disk and the log in memory agree up to here.
+    LogIndex last_index;
+    LogFileTail tail;
+  };
+
+  /// Loads the file, discarding the records after `stop_at` if it has that record.
+  WriteAheadLog(NodeContext& context, Disk& disk, std::optional<LogFileTail> stop_at);
+
+  [[nodiscard]] const Log& get_log() const { return log_; }
+  [[nodiscard]] HardState& get_hard_state() { return hard_state_; }
+  [[nodiscard]] const HardState& get_hard_state() const { return hard_state_; }
+  [[nodiscard]] const Checkpoint& get_durable() const { return durable_; }
+  /// The duration of the last write, or the age of the current one if that is longer.
+  [[nodiscard]] Duration get_sync_duration() const;
+
+  /// Appends `operation` in the current term and returns its index.
+  LogIndex append_operation(const Operation& operation);
+  /// See Log::merge_slice. Returns the first replaced index, if any.
+  std::optional<LogIndex> merge_slice(const LogSlice& slice);
+
+  /// Returns whether a write has completed since the last call.
+  bool finish_write();
+  /// Starts a write if something has changed and the disk is idle.
+  void start_write();
+
+ private:
+  NodeContext& context_;
+  Disk& disk_;
+  Log log_;
+  HardState hard_state_;
+  Checkpoint durable_;
+  std::optional<Checkpoint> in_progress_;
+  LocalTime write_start_;
+  Duration last_sync_duration_{};
+  /// The first write erases the unusable records of a damaged file up to this offset.
+  std::uint64_t erase_end_ = 0;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,80 @@
+#include "wire/message_codec.h"
+
+#include "wire/shared_mappings.h"
+
+namespace cuelock {
+namespace wire {
+
+CUELOCK_MAP_FIELDS(LogPosition, term, index)
+CUELOCK_MAP_FIELDS(LogEntry, term, timed, payload)
+CUELOCK_MAP_FIELDS(LogSlice, previous, entries)
+CUELOCK_MAP_FIELDS(ClockBound, era, limit)
+CUELOCK_MAP_FIELDS(HardState, term, voted_for, complete, clock_bound)
+CUELOCK_MAP_FIELDS(LogRecord, hard_state, slice, writer)
+
+CUELOCK_MAP_FIELDS(VoteRequest, term, last_position, pre_vote)
+CUELOCK_MAP_FIELDS(VoteReply, term, candidate, pre_vote, granted, standing)
+CUELOCK_MAP_FIELDS(LeaderNotice, release, accepting)
+CUELOCK_MAP_FIELDS(AppendRequest, term, slice, commit_index, readmit_index, readmit_incarnation,
+                   healthy_voters, notice)
+CUELOCK_MAP_FIELDS(AppendReply, term, received_index, durable_index, resend_after, standing,
+                   sync_duration)
+CUELOCK_MAP_FIELDS(Handover, term)
+CUELOCK_MAP_FIELDS(ReceivedRequest, request, received_frame)
+CUELOCK_MAP_FIELDS(ForwardedRequests, requests)
+CUELOCK_MAP_FIELDS(Round, term, counter)
+CUELOCK_MAP_FIELDS(ReleaseRequest, leader, round, sink_incarnation, reschedule_index, limit,
+                   decided_index, out_of_service, healthy_voters)
+CUELOCK_MAP_FIELDS(ReleaseReport, round, sink_incarnation, clock_era, presenting, release, outcome,
+                   dark_surfaces)
+CUELOCK_MAP_FIELDS(SurfaceStatus, epoch, takeover_frame, on_air, standby, dark, content_differs)
+CUELOCK_MAP_FIELDS(SinkStatus, release, term, presenting, frame_log_failing, surfaces)
+CUELOCK_MAP_FIELDS(FeedUpdate, slice, target, release, continued)
+CUELOCK_MAP_FIELDS(FetchRequest, positions)
+CUELOCK_MAP_FIELDS(FrameRecord, show_frame, epoch, cue_sequence, history_hash, content_hash)
+CUELOCK_MAP_FIELDS(PlayerReport, held, release, rendered_frame)
+CUELOCK_MAP_FIELDS(Fence, epoch, holder)
+CUELOCK_MAP_FIELDS(Tally, fence)
+CUELOCK_MAP_FIELDS(RecordRequest, frame)
+CUELOCK_MAP_FIELDS(ClockProbe, sent_at)
+CUELOCK_MAP_FIELDS(ClockReply, prober, probe_sent_at, locked, received_at, sent_at, error, bound)
+
+CUELOCK_MAPPING(Message) {
+  CUELOCK_ALTERNATIVE(model, VoteRequest, vote_request);
+  CUELOCK_ALTERNATIVE(model, VoteReply, vote_reply);
+  CUELOCK_ALTERNATIVE(model, AppendRequest, append_request);
+  CUELOCK_ALTERNATIVE(model, AppendReply, append_reply);
+  CUELOCK_ALTERNATIVE(model, Handover, handover);
+  CUELOCK_ALTERNATIVE(model, ForwardedRequests, forwarded_requests);
+  CUELOCK_ALTERNATIVE(model, ReleaseRequest, release_request);
+  CUELOCK_ALTERNATIVE(model, ReleaseReport, release_report);
+  CUELOCK_ALTERNATIVE(model, SinkStatus, sink_status);
+  CUELOCK_ALTERNATIVE(model, FeedUpdate, feed_update);
+  CUELOCK_ALTERNATIVE(model, FetchRequest, fetch_request);
+  CUELOCK_ALTERNATIVE(model, FrameRecord, frame_record);
+  CUELOCK_ALTERNATIVE(model, PlayerReport, player_report);
+  CUELOCK_ALTERNATIVE(model, Tally, tally);
+  CUELOCK_ALTERNATIVE(model, RecordRequest, record_request);
+  CUELOCK_ALTERNATIVE(model, ClockProbe, clock_probe);
+  CUELOCK_ALTERNATIVE(model, ClockReply, clock_reply);
+}
+
+}  // namespace wire
+
+std::string encode_message(const Message& message) {
+  return wire::serialize_as<proto::Message>(message);
+}
+
+std::optional<Message> decode_message(std::string_view bytes) {
+  return wire::parse_as<proto::Message, Message>(bytes);
+}
+
+std::string encode_log_record(const LogRecord& record) {
+  return wire::serialize_as<proto::LogRecord>(record);
+}
+
+std::optional<LogRecord> decode_log_record(std::string_view bytes) {
+  return wire::parse_as<proto::LogRecord, LogRecord>(bytes);
+}
+
+}  // namespace cuelock

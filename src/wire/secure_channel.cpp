@@ -1,0 +1,143 @@
+#include "wire/secure_channel.h"
+
+#include <sodium.h>
+
+#include <cstring>
+
+#include "base/invariant.h"
+
+namespace cuelock {
+
+/// A datagram is this header, the body, optional zero padding, and a tag over all of them.
+struct [[gnu::packed]] SecureChannel::Header {
+  std::uint64_t sender_incarnation;
+  std::uint64_t receiver_incarnation;
+  std::uint64_t counter;
+  std::uint16_t sender;
+  std::uint16_t receiver;
+  std::uint16_t fragment_index;
+  std::uint16_t fragment_count;  ///< 0 in a greeting.
+  std::uint16_t body_bytes;
+};
+
+namespace {
+
+constexpr int kProtocolVersion = 1;
+constexpr std::size_t kTagBytes = crypto_verify_16_BYTES;
+
+template <std::size_t Size>
+std::array<std::uint8_t, Size> compute_keyed_hash(const SecureChannel::Key& key,
+                                                  std::string_view bytes) {
+  std::array<std::uint8_t, Size> hash{};
+  crypto_generichash(hash.data(), Size, reinterpret_cast<const std::uint8_t*>(bytes.data()),
+                     bytes.size(), key.data(), key.size());
+  return hash;
+}
+
+}  // namespace
+
+SecureChannel::SecureChannel(const Key& cluster_key, const Rig& rig, NodeId id,
+                             Incarnation incarnation)
+    : id_(id), incarnation_(incarnation), peers_(rig.get_node_count()) {
+  CUELOCK_INVARIANT(sodium_init() >= 0);
+  // Nodes that would interpret ids or frames differently cannot authenticate each other.
+  auto scope = fmt::format("cuelock {} {} {}", kProtocolVersion, rig.voter_count,
+                           format_frame_rate(rig.frame_rate));
+  for (const auto& surface : rig.surfaces) scope += '\n' + surface.name;
+  key_ = compute_keyed_hash<sizeof(Key)>(cluster_key, scope);
+}
+
+void SecureChannel::seal_message(NodeId receiver, std::string_view message, bool padded,
+                                 std::string& output) {
+  constexpr auto kMaxBodyBytes = kMaxDatagramBytes - sizeof(Header) - kTagBytes;
+  const auto fragment_count = (message.size() + kMaxBodyBytes - 1) / kMaxBodyBytes;
+  CUELOCK_INVARIANT(fragment_count > 0 && fragment_count <= UINT16_MAX);
+  for (std::size_t index = 0; index < fragment_count; ++index) {
+    seal_datagram({.receiver_incarnation = peers_.at(receiver.value).incarnation.value,
+                   .receiver = static_cast<std::uint16_t>(receiver.value),
+                   .fragment_index = static_cast<std::uint16_t>(index),
+                   .fragment_count = static_cast<std::uint16_t>(fragment_count)},
+                  message.substr(index * kMaxBodyBytes, kMaxBodyBytes), padded, output);
+  }
+}
+
+std::string SecureChannel::seal_greeting(NodeId receiver, Incarnation receiver_incarnation) {
+  std::string output;
+  seal_datagram({.receiver_incarnation = receiver_incarnation.value,
+                 .receiver = static_cast<std::uint16_t>(receiver.value)},
+                {}, false, output);
+  return output;
+}
+
+void SecureChannel::seal_datagram(Header header, std::string_view body, bool padded,
+                                  std::string& output) {
+  header.sender = static_cast<std::uint16_t>(id_.value);
+  header.sender_incarnation = incarnation_.value;
+  header.counter = ++peers_.at(header.receiver).sent_count;
+  header.body_bytes = static_cast<std::uint16_t>(body.size());
+  const auto start = output.size();
+  output.append(reinterpret_cast<const char*>(&header), sizeof header).append(body);
+  if (padded) output.resize(start + kMaxDatagramBytes - kTagBytes);
+  const auto tag = compute_keyed_hash<kTagBytes>(key_, std::string_view(output).substr(start));
+  output.append(reinterpret_cast<const char*>(tag.data()), tag.size());
+}
+
+SecureChannel::OpenedDatagram SecureChannel::open_datagram(std::string_view datagram) {
+  Header header{};
+  if (datagram.size() < sizeof header + kTagBytes) return {};
+  const auto content = datagram.substr(0, datagram.size() - kTagBytes);
+  const auto* tag = reinterpret_cast<const std::uint8_t*>(&datagram[content.size()]);
+  if (crypto_verify_16(compute_keyed_hash<kTagBytes>(key_, content).data(), tag) != 0) return {};
+  std::memcpy(&header, content.data(), sizeof header);
+  if (header.receiver != id_.value || header.sender >= peers_.size()) return {};
+
+  OpenedDatagram opened{Disposition::kConsumed, NodeId(header.sender),
+                        Incarnation(header.sender_incarnation)};
+  if (header.receiver_incarnation != incarnation_.value) {
+    if (header.fragment_count > 0) opened.disposition = Disposition::kNeedsGreeting;
+    return opened;
+  }
+  auto& peer = peers_[header.sender];
+  const auto [window, is_new] = peer.windows.try_emplace(opened.incarnation);
+  if (!window->second.accept_counter(header.counter)) return opened;
+
+  if (header.fragment_count == 0) {
+    if (peer.incarnation != opened.incarnation) opened.disposition = Disposition::kGreeted;
+    peer.incarnation = opened.incarnation;
+    return opened;
+  }
+  if (is_new) peer.incarnation = opened.incarnation;
+  if (const auto message =
+          reassemble_message(header, content.substr(sizeof header, header.body_bytes))) {
+    opened.disposition = Disposition::kMessage;
+    opened.message = *message;
+  }
+  return opened;
+}
+
+std::optional<std::string_view> SecureChannel::reassemble_message(const Header& header,
+                                                                  std::string_view body) {
+  if (header.fragment_count == 1) return body;
+  auto& peer = peers_[header.sender];
+  const std::pair message_id(Incarnation(header.sender_incarnation),
+                             header.counter - header.fragment_index);
+  if (std::exchange(peer.partial_message_id, message_id) != message_id) peer.fragments.clear();
+  peer.fragments[std::uint16_t{header.fragment_index}] = body;
+  if (peer.fragments.size() < header.fragment_count) return std::nullopt;
+  reassembled_.clear();
+  for (const auto& [index, fragment] : std::exchange(peer.fragments, {})) reassembled_ += fragment;
+  return reassembled_;
+}
+
+bool SecureChannel::ReplayWindow::accept_counter(std::uint64_t counter) {
+  if (counter > highest_counter) {
+    accepted <<= counter - highest_counter;
+    highest_counter = counter;
+  }
+  const auto age = highest_counter - counter;
+  if (age >= accepted.size() || accepted[age]) return false;
+  accepted.set(age);
+  return true;
+}
+
+}  // namespace cuelock

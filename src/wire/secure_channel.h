@@ -1,0 +1,82 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "model/rig.h"
+
+namespace cuelock {
+
+/// The UDP payload of a 1,500-byte IPv4 packet.
+inline constexpr std::size_t kMaxDatagramBytes = 1472;
+
+/// Turns encoded messages into authenticated datagrams and back, for one process.
+///
+/// A datagram is accepted once, and only by the incarnation that it names, so a recording is
+/// useless even after the receiver restarts. A sender that names the wrong incarnation is told the
+/// right one in a greeting, which is a datagram without a message.
+class SecureChannel {
+ public:
+  using Key = std::array<std::uint8_t, 32>;
+
+  enum class Disposition : std::uint8_t {
+    kMessage,
+    kUnauthenticated,  ///< Forged, damaged, or from another cluster, rig or protocol version.
+    kNeedsGreeting,    ///< Addressed to another incarnation: answer with `seal_greeting`.
+    kGreeted,          ///< The peer has a new incarnation and dropped what was sent to it.
+    kConsumed,         ///< A replay, or a fragment of an incomplete message.
+  };
+
+  struct OpenedDatagram {
+    Disposition disposition = Disposition::kUnauthenticated;
+    NodeId sender;
+    Incarnation incarnation;
+    /// Valid until the next call, and as long as the datagram.
+    std::string_view message;
+  };
+
+  SecureChannel(const Key& cluster_key, const Rig& rig, NodeId id, Incarnation incarnation);
+
+  /// Appends the datagrams of `message` to `output`. All but the last have kMaxDatagramBytes, as
+  /// segmentation offload requires; with `padded` the last has too.
+  void seal_message(NodeId receiver, std::string_view message, bool padded, std::string& output);
+  [[nodiscard]] std::string seal_greeting(NodeId receiver, Incarnation receiver_incarnation);
+  [[nodiscard]] OpenedDatagram open_datagram(std::string_view datagram);
+
+ private:
+  struct Header;
+
+  struct ReplayWindow {
+    std::uint64_t highest_counter = 0;
+    /// Bit i is set if counter `highest_counter - i` was accepted.
+    std::bitset<256> accepted;
+
+    bool accept_counter(std::uint64_t counter);
+  };
+
+  struct Peer {
+    Incarnation incarnation;
+    std::uint64_t sent_count = 0;
+    /// Never pruned: forgetting an incarnation would admit replays of its datagrams.
+    std::map<Incarnation, ReplayWindow> windows;
+    /// The one message being reassembled: its sender, first counter and fragments by index.
+    std::pair<Incarnation, std::uint64_t> partial_message_id;
+    std::map<std::uint16_t, std::string> fragments;
+  };
+
+  void seal_datagram(Header header, std::string_view body, bool padded, std::string& output);
+  std::optional<std::string_view> reassemble_message(const Header& header, std::string_view body);
+
+  Key key_{};
+  NodeId id_;
+  Incarnation incarnation_;
+  std::vector<Peer> peers_;
+  std::string reassembled_;
+};
+
+}  // namespace cuelock
