@@ -15,3 +15,5 @@ cuelock_add_component(cli DEPENDS
 add_executable(cuelock main.cpp)
 target_link_libraries(cuelock PRIVATE cuelock_cli)
 target_compile_definitions(cuelock PRIVATE CUELOCK_VERSION="${PROJECT_VERSION}")
+# Every file compiles all of CLI11, and none is on a critical path.
+target_compile_options(cuelock_cli PUBLIC -O1)

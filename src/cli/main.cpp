@@ -14,6 +14,7 @@ ExitStatus run_program(int argument_count, char** arguments) {
   // Rehearsal
 
   // Cluster setup
+  add_init_command(program);
   add_up_command(program);
   add_nodes_command(program);
 
