@@ -9,6 +9,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
 
 enable_testing()
+include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/components.cmake)
 
@@ -19,3 +20,4 @@ foreach(component
   add_subdirectory(src/${component})
 endforeach()
 add_subdirectory(sim)
+include(cmake/packaging.cmake)

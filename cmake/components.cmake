@@ -1,5 +1,9 @@
 add_custom_target(unit_tests)
 
+# The components that start threads. The tsan preset runs only their tests.
+set(threaded_components system media runtime control daemon client)
+add_custom_target(threaded_tests)
+
 # Defines the library cuelock_<name> from the sources under the current directory, and the test
 # program <name>_test from tests/unit/<name>/.
 function(cuelock_add_component name)
@@ -19,5 +23,9 @@ function(cuelock_add_component name)
     add_test(NAME ${name} COMMAND ${name}_test)
     set_tests_properties(${name} PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
     add_dependencies(unit_tests ${name}_test)
+    if(name IN_LIST threaded_components)
+      set_tests_properties(${name} PROPERTIES LABELS threaded)
+      add_dependencies(threaded_tests ${name}_test)
+    endif()
   endif()
 endfunction()

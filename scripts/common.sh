@@ -1,0 +1,32 @@
+# shellcheck shell=bash
+# Sourced by the other scripts. Changes to the root of the repository.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+# Installs those of the named Debian packages that are missing.
+install_packages() {
+  local package missing=() apt=(env DEBIAN_FRONTEND=noninteractive apt-get -q)
+  for package in "$@"; do
+    if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed* ]]; then
+      missing+=("$package")
+    fi
+  done
+  ((${#missing[@]} > 0)) || return 0
+  echo "Installing Debian packages: ${missing[*]}" >&2
+  ((EUID == 0)) || apt=(sudo "${apt[@]}")
+  "${apt[@]}" update >&2
+  "${apt[@]}" install -y --no-install-recommends "${missing[@]}" >&2
+}
+
+# Prints JOBS if it is set, and otherwise one job per core and per 1.5 GiB of available memory.
+get_job_count() {
+  local memory_bytes cgroup_limit job_count
+  memory_bytes=$(($(awk '/^MemAvailable:/ { print $2 }' /proc/meminfo) * 1024))
+  cgroup_limit=$(cat /sys/fs/cgroup/memory.max 2>/dev/null || echo max)
+  if [[ $cgroup_limit != max ]] && ((cgroup_limit < memory_bytes)); then
+    memory_bytes=$cgroup_limit
+  fi
+  job_count=$((memory_bytes / (1536 << 20)))
+  job_count=$((job_count < $(nproc) ? job_count : $(nproc)))
+  echo "${JOBS:-$((job_count > 0 ? job_count : 1))}"
+}
