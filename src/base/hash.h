@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -11,5 +12,10 @@ namespace cuelock {
 
 /// XXH3-64 of `words` as consecutive little-endian 64-bit integers.
 [[nodiscard]] std::uint64_t hash_words(std::span<const std::uint64_t> words);
+
+template <typename... Integers>
+[[nodiscard]] std::uint64_t hash_integers(Integers... integers) {
+  return hash_words(std::array{static_cast<std::uint64_t>(integers)...});
+}
 
 }  // namespace cuelock

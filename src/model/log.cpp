@@ -10,6 +10,13 @@ constexpr std::size_t kEntryOverheadBytes = 14;
 
 }  // namespace
 
+std::optional<LogPosition> Log::find_last_timed(LogIndex after, LogIndex last) const {
+  for (auto index = last; index > after; index = index - 1) {
+    if (get_entry(index).timed) return get_position(index);
+  }
+  return std::nullopt;
+}
+
 LogSlice Log::copy_slice(LogIndex after, LogIndex last) const {
   CUELOCK_INVARIANT(after <= last && last <= get_last_index());
   return {get_position(after), {entries_.begin() + after.value, entries_.begin() + last.value}};

@@ -50,6 +50,8 @@ class Log {
     return position.index <= get_last_index() && get_position(position.index) == position;
   }
 
+  /// The last timed entry in (`after`, `last`].
+  [[nodiscard]] std::optional<LogPosition> find_last_timed(LogIndex after, LogIndex last) const;
   /// The entries in (`after`, `last`].
   [[nodiscard]] LogSlice copy_slice(LogIndex after, LogIndex last) const;
   /// A prefix of the entries in (`after`, `last`], as at most kMaxTrainLength slices that each

@@ -49,6 +49,13 @@ struct NodeContext {
     wake_at(deadline);
     return false;
   }
+  /// A periodic timer: returns whether `next_time` has passed, and then moves it `interval` ahead.
+  [[nodiscard]] bool check_interval(LocalTime& next_time, Duration interval) {
+    const bool expired = now >= next_time;
+    if (expired) next_time = now + interval;
+    wake_at(next_time);
+    return expired;
+  }
 };
 
 /// A deterministic state machine with no socket, file, thread or clock. The daemon and the

@@ -1,7 +1,5 @@
 #include "model/request.h"
 
-#include <array>
-
 #include "base/hash.h"
 #include "base/overloaded.h"
 
@@ -68,11 +66,6 @@ Result<> validate_command(const Cancel& cancel, const Rig& /*rig*/) {
 Result<> validate_command(const ServiceChange& change, const Rig& rig) {
   if (change.surface.value < rig.surfaces.size()) return {};
   return make_error("surface {} is not in the rig", change.surface.value);
-}
-
-template <typename... Integers>
-std::uint64_t hash_integers(Integers... integers) {
-  return hash_words(std::array{static_cast<std::uint64_t>(integers)...});
 }
 
 }  // namespace

@@ -1,0 +1,1 @@
+cuelock_add_component(timeline DEPENDS cuelock_wire)

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "model/devices.h"
+#include "model/request.h"
+
+namespace cuelock {
+
+/// A playing asset, stored as closed-form functions of the frame, so that evaluating any frame at
+/// or after the layer's last action takes constant time. docs/playback.md defines the arithmetic.
+class Layer {
+ public:
+  Layer(const Action& play, std::int64_t frame_count, ShowFrame frame);
+
+  /// Applies a pause, resume, seek or fade.
+  void apply_action(const Action& action, ShowFrame frame);
+  [[nodiscard]] MediaPosition get_position(ShowFrame frame) const;
+  [[nodiscard]] std::int64_t get_opacity(ShowFrame frame) const;
+
+ private:
+  struct Fade {
+    ShowFrame start_frame;
+    std::int64_t duration_frames = 0;
+    std::int64_t start_opacity = kFullOpacity;
+    std::int64_t end_opacity = kFullOpacity;
+  };
+
+  AssetId asset_;
+  std::int64_t frame_count_;
+  bool loop_;
+  bool paused_ = false;
+  ShowFrame anchor_frame_;
+  std::int64_t anchor_position_;
+  Fade fade_;
+};
+
+struct SurfaceState {
+  std::array<std::optional<Layer>, kLayerCount> layers;
+
+  /// Cannot fail for an action that passed validate_request.
+  void apply_action(const Action& action, ShowFrame frame, const Rig& rig);
+};
+
+}  // namespace cuelock

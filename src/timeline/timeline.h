@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "model/node.h"
+#include "timeline/cue_schedule.h"
+
+namespace cuelock {
+
+/// Evaluates state(surface, frame) as a function of the released log.
+///
+/// The evaluation is incremental. Whenever new information contradicts what has been executed (a
+/// release that arrives after its frame, a replaced entry, a clock that steps back), it starts
+/// again from the first entry, so the result never depends on the order in which this node learned
+/// things.
+class Timeline {
+ public:
+  /// Called for each request whose frame becomes final, and again after a rebuild.
+  using ReleaseObserver = std::function<void(const PendingRequest&)>;
+
+  Timeline(NodeContext& context, const Log& log, std::optional<SurfaceId> surface,
+           ReleaseObserver observer = {});
+
+  /// Reads the changes to the log. `release_index` must be in it.
+  void follow_log(LogIndex release_index);
+  /// Executes the released cues up to `frame`.
+  const CueSchedule& advance_to(ShowFrame frame);
+
+  [[nodiscard]] const PendingRequests& get_unreleased() const { return unreleased_; }
+  /// `last_index` of the last released Outcome.
+  [[nodiscard]] LogIndex get_decided_index() const { return decided_index_; }
+  [[nodiscard]] std::vector<MediaNeed> list_media_needs(ShowFrame horizon) const {
+    return schedule_.list_media_needs(unreleased_, horizon);
+  }
+
+ private:
+  /// An unreleased Reschedule or Outcome, and the index that it declares released.
+  struct Declaration {
+    LogIndex index;
+    LogIndex release_index;
+    bool is_reschedule = false;
+  };
+
+  void read_log(LogIndex release_index);
+  void read_entries(LogIndex last);
+  void finalize_requests(LogIndex last);
+  void request_rebuild(LogIndex release_index);
+  void rebuild_state(LogIndex release_index);
+
+  NodeContext& context_;
+  const Log& log_;
+  std::optional<SurfaceId> surface_;
+  ReleaseObserver observer_;
+
+  CueSchedule schedule_;
+  PendingRequests unreleased_;
+  std::deque<Declaration> declarations_;
+  LogPosition read_position_;
+  /// Requests up to here are in `schedule_`. A declaration can take it past `release_index_`.
+  LogPosition final_position_;
+  LogIndex release_index_;
+  LogIndex decided_index_;
+  /// The state is wrong for any release at or above this index.
+  std::optional<LogIndex> rebuild_index_;
+};
+
+}  // namespace cuelock
