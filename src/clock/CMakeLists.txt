@@ -1,0 +1,1 @@
+cuelock_add_component(clock DEPENDS cuelock_model)

@@ -1,0 +1,1 @@
+cuelock_add_component(feed DEPENDS cuelock_model)

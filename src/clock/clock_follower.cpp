@@ -1,0 +1,75 @@
+#include "clock/clock_follower.h"
+
+namespace cuelock {
+namespace {
+
+constexpr int kSettlingSampleCount = 8;
+constexpr Duration kSettlingProbeInterval = 20ms;
+constexpr Duration kProbeInterval = 250ms;
+constexpr int kUnansweredProbeLimit = 3;
+
+}  // namespace
+
+ClockFollower::ClockFollower(NodeContext& context, ClockBound stored_bound)
+    : context_(context),
+      bound_(stored_bound),
+      missing_sample_count_(kSettlingSampleCount),
+      last_sink_reply_time_(context.now) {}
+
+void ClockFollower::answer_probe(const Origin& origin, const ClockProbe& probe) {
+  ClockReply reply{.prober = origin.incarnation, .probe_sent_at = probe.sent_at, .bound = bound_};
+  if (estimate_) {
+    reply.locked = true;
+    reply.received_at = estimate_->to_show_time(origin.arrival);
+    reply.sent_at = estimate_->to_show_time(context_.now);
+    reply.error = estimate_->get_error(context_.now);
+  }
+  context_.send_message(origin.node, reply);
+  // The sink probes only while it restarts, and its clock may then step.
+  if (origin.node == context_.rig.get_sink()) missing_sample_count_ = kSettlingSampleCount;
+}
+
+void ClockFollower::receive_reply(const Origin& origin, const ClockReply& reply) {
+  const bool from_sink = origin.node == context_.rig.get_sink();
+  if (!reply.locked || reply.prober != context_.incarnation) return;
+  if (!from_sink && reply.bound.era < bound_.era) return;
+  if (from_sink) last_sink_reply_time_ = context_.now;
+
+  const auto sample = make_clock_sample(reply, origin.arrival);
+  const bool same_era = estimate_ && reply.bound.era == bound_.era;
+  if (same_era && estimate_->is_consistent(sample)) {
+    estimate_->add_sample(sample);
+    missing_sample_count_ = std::max(missing_sample_count_ - 1, 0);
+    return;
+  }
+  const bool is_better =
+      from_sink || !same_era || sample.error < estimate_->get_error(context_.now);
+  if (is_better && sample.error <= context_.rig.frame_rate.get_period() / 2) {
+    if (estimate_) context_.record_event("clock_stepped");
+    estimate_.emplace(sample);
+    bound_.era = reply.bound.era;
+    missing_sample_count_ = kSettlingSampleCount;
+  }
+}
+
+void ClockFollower::poll() {
+  if (estimate_) renew_clock_bound(bound_, estimate_->to_show_time(context_.now));
+  const bool settling = missing_sample_count_ > 0;
+  const auto interval = settling ? kSettlingProbeInterval : kProbeInterval;
+  if (context_.now >= last_probe_time_ + interval) {
+    last_probe_time_ = context_.now;
+    context_.send_message(context_.rig.get_sink(), ClockProbe{context_.now});
+    if (context_.now - last_sink_reply_time_ > kUnansweredProbeLimit * interval) {
+      const NodeId voter((context_.id.value + ++fallback_count_) % context_.rig.voter_count);
+      if (voter != context_.id) context_.send_message(voter, ClockProbe{context_.now});
+    }
+  }
+  if (settling) context_.wake_at(last_probe_time_ + interval);
+}
+
+std::optional<ShowFrame> ClockFollower::get_frame_at(LocalTime time) const {
+  if (!estimate_) return std::nullopt;
+  return context_.rig.frame_rate.get_frame_at(std::max(estimate_->to_show_time(time), ShowTime()));
+}
+
+}  // namespace cuelock

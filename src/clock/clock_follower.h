@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "clock/clock_estimator.h"
+#include "model/node.h"
+
+namespace cuelock {
+
+/// The show clock of a voter or player. It follows the sink, or the voters while the sink is
+/// unreachable, and holds its rate without either.
+class ClockFollower {
+ public:
+  ClockFollower(NodeContext& context, ClockBound stored_bound);
+
+  void answer_probe(const Origin& origin, const ClockProbe& probe);
+  void receive_reply(const Origin& origin, const ClockReply& reply);
+  /// Once settled it requests no wake-up of its own: probes go out with the node's other work.
+  void poll();
+
+  /// Null until the first accurate sample.
+  [[nodiscard]] const ClockEstimator* get_estimate() const {
+    return estimate_ ? &*estimate_ : nullptr;
+  }
+  [[nodiscard]] std::optional<ShowFrame> get_frame_at(LocalTime time) const;
+  [[nodiscard]] const ClockBound& get_bound() const { return bound_; }
+
+ private:
+  NodeContext& context_;
+  ClockBound bound_;
+  std::optional<ClockEstimator> estimate_;
+  /// Probes are frequent until this many more samples have arrived.
+  int missing_sample_count_;
+  LocalTime last_probe_time_ = kDistantPast;
+  LocalTime last_sink_reply_time_;
+  std::size_t fallback_count_ = 0;
+};
+
+}  // namespace cuelock

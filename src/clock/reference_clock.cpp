@@ -1,0 +1,77 @@
+#include "clock/reference_clock.h"
+
+namespace cuelock {
+namespace {
+
+constexpr Duration kProbeInterval = 20ms;
+/// How long to collect replies after the first. A marker already rules out a step back.
+constexpr Duration kMarkedCollectionTime = 5ms;
+constexpr Duration kCollectionTime = 100ms;
+
+}  // namespace
+
+ReferenceClock::ReferenceClock(NodeContext& context, ClockBound stored_bound,
+                               std::optional<ShowTime> marked_time)
+    : context_(context), bound_(stored_bound), marked_time_(marked_time) {}
+
+void ReferenceClock::answer_probe(const Origin& origin, const ClockProbe& probe) {
+  if (!running_) return;
+  context_.send_message(origin.node, ClockReply{.prober = origin.incarnation,
+                                                .probe_sent_at = probe.sent_at,
+                                                .locked = true,
+                                                .received_at = to_show_time(origin.arrival),
+                                                .sent_at = to_show_time(context_.now),
+                                                .bound = bound_});
+}
+
+void ReferenceClock::receive_reply(const Origin& origin, const ClockReply& reply) {
+  if (running_ || reply.prober != context_.incarnation) return;
+  first_reply_time_ = std::min(first_reply_time_, context_.now);
+  if (context_.rig.get_role(origin.node) == Role::kVoter) answered_voters_.set(origin.node.value);
+  if (reply.bound.era > bound_.era) best_sample_.reset();
+  bound_ = {std::max(bound_.era, reply.bound.era), std::max(bound_.limit, reply.bound.limit)};
+  if (!reply.locked || reply.bound.era < bound_.era) return;
+  const auto sample = make_clock_sample(reply, origin.arrival);
+  if (!best_sample_ || sample.error < best_sample_->error) best_sample_ = sample;
+}
+
+void ReferenceClock::poll() {
+  if (!running_) {
+    const auto start_time = choose_start_time();
+    if (!start_time) {
+      probe_nodes();
+      return;
+    }
+    running_ = true;
+    offset_ = start_time->time_since_epoch() - context_.now.time_since_epoch();
+    if (is_inherited()) {
+      context_.record_event("clock_inherited");
+    } else {
+      context_.record_event("clock_era_started");
+      bound_.era = *start_time;
+    }
+  }
+  renew_clock_bound(bound_, to_show_time(context_.now));
+}
+
+std::optional<ShowTime> ReferenceClock::choose_start_time() {
+  const auto collection_time =
+      marked_time_ && best_sample_ ? kMarkedCollectionTime : kCollectionTime;
+  if (!context_.check_deadline(first_reply_time_ + collection_time)) return std::nullopt;
+  const auto earliest = marked_time_.value_or(ShowTime());
+  if (best_sample_)
+    return std::max(earliest, ClockEstimator(*best_sample_).to_show_time(context_.now));
+  if (marked_time_ || answered_voters_.count() > context_.rig.voter_count / 2) {
+    return std::max(earliest, bound_.limit);
+  }
+  return std::nullopt;
+}
+
+void ReferenceClock::probe_nodes() {
+  if (!context_.check_interval(next_probe_time_, kProbeInterval)) return;
+  for (const auto role : {Role::kVoter, Role::kPlayer}) {
+    context_.multicast_message(context_.rig.list_nodes(role), ClockProbe{context_.now});
+  }
+}
+
+}  // namespace cuelock

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+
+#include "clock/clock_estimator.h"
+#include "model/node.h"
+
+namespace cuelock {
+
+/// The sink's show clock, which defines show time: its monotonic clock plus an offset that is
+/// chosen once, at start.
+class ReferenceClock {
+ public:
+  /// `marked_time` is the start of the tick in the sink's marker, if it has one.
+  ReferenceClock(NodeContext& context, ClockBound stored_bound,
+                 std::optional<ShowTime> marked_time);
+
+  void answer_probe(const Origin& origin, const ClockProbe& probe);
+  void receive_reply(const Origin& origin, const ClockReply& reply);
+  void poll();
+
+  [[nodiscard]] bool is_running() const { return running_; }
+  /// True if the time came from a node that kept running, which means that a show is in progress.
+  [[nodiscard]] bool is_inherited() const { return best_sample_.has_value(); }
+  [[nodiscard]] const ClockBound& get_bound() const { return bound_; }
+
+  /// These two require `is_running()`.
+  [[nodiscard]] ShowTime to_show_time(LocalTime time) const {
+    return ShowTime(time.time_since_epoch() + offset_);
+  }
+  [[nodiscard]] LocalTime to_local_time(ShowTime time) const {
+    return LocalTime(time.time_since_epoch() - offset_);
+  }
+
+ private:
+  [[nodiscard]] std::optional<ShowTime> choose_start_time();
+  void probe_nodes();
+
+  NodeContext& context_;
+  ClockBound bound_;
+  std::optional<ShowTime> marked_time_;
+  bool running_ = false;
+  Duration offset_{};
+
+  /// The most accurate sample of the latest known era.
+  std::optional<ClockSample> best_sample_;
+  VoterSet answered_voters_;
+  LocalTime first_reply_time_ = kDistantFuture;
+  LocalTime next_probe_time_ = kDistantPast;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <span>
+
+#include "model/node.h"
+
+namespace cuelock {
+
+/// Answers with one train of the entries that the requester lacks. It keeps no state, so any node
+/// can serve any number of others.
+void serve_fetch(NodeContext& context, NodeId requester, const FetchRequest& request,
+                 const Log& log, LogPosition release);
+
+/// Pushes a voter's new entries to its share of the players, once and without acknowledgements.
+class FeedPublisher {
+ public:
+  FeedPublisher(NodeContext& context, const Log& log);
+
+  /// The players are divided among `healthy_voters`. The leader also pushes to the sink.
+  void publish_entries(VoterSet healthy_voters, bool is_leader, LogIndex commit_index,
+                       LogPosition release);
+
+ private:
+  [[nodiscard]] std::vector<NodeId> list_subscribers(VoterSet healthy_voters, bool is_leader) const;
+
+  NodeContext& context_;
+  const Log& log_;
+  LogPosition published_;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,63 @@
+#include "feed/fetcher.h"
+
+namespace cuelock {
+namespace {
+
+constexpr Duration kFetchTimeout = 3ms;
+constexpr int kFastAttemptCount = 16;
+constexpr Duration kSlowFetchTimeout = 25ms;
+/// A larger gap is fetched from other nodes first, to keep it off the sink's tick thread.
+constexpr std::int64_t kMaxSinkRepairEntryCount = 1024;
+
+}  // namespace
+
+Fetcher::Fetcher(NodeContext& context, const Log& log, std::vector<NodeId> fallback_sources)
+    : context_(context),
+      log_(log),
+      fallback_sources_(std::move(fallback_sources)),
+      next_fallback_(context.id.value),
+      source_(fallback_sources_.at(next_fallback_ % fallback_sources_.size())) {}
+
+void Fetcher::announce_position(NodeId source, LogPosition position) {
+  if (position <= log_.get_last_position()) return;
+  target_ = std::max(target_, position);
+  if (source != context_.rig.get_sink() ||
+      position.index - log_.get_last_index() <= kMaxSinkRepairEntryCount) {
+    source_ = source;
+  }
+}
+
+void Fetcher::observe_update(NodeId source, const FeedUpdate& update, bool log_changed) {
+  announce_position(source, update.target);
+  if (update.slice.entries.empty()) return;
+  const LogPosition end{update.slice.entries.back().term, update.slice.get_last_index()};
+  if (log_.contains(end)) matched_ = end;
+  // Only progress triggers the next fetch, so duplicated trains do not multiply.
+  if (log_changed) {
+    source_ = source;
+    attempt_count_ = 0;
+    next_fetch_time_ = context_.now + (update.continued ? kFetchTimeout : Duration());
+  }
+}
+
+void Fetcher::poll(LogPosition release, bool forced) {
+  const auto last = log_.get_last_position();
+  if (last >= target_ && !forced) {
+    attempt_count_ = 0;
+    next_fetch_time_ = kDistantPast;
+    return;
+  }
+  const auto timeout = attempt_count_ < kFastAttemptCount ? kFetchTimeout : kSlowFetchTimeout;
+  if (!context_.check_interval(next_fetch_time_, timeout)) return;
+
+  FetchRequest request{{last}};
+  for (const auto position : {matched_, release}) {
+    if (log_.contains(position)) request.positions.push_back(position);
+  }
+  const bool use_fallback = attempt_count_++ % 2 == 1;
+  context_.send_message(
+      use_fallback ? fallback_sources_[++next_fallback_ % fallback_sources_.size()] : source_,
+      std::move(request));
+}
+
+}  // namespace cuelock

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <vector>
+
+#include "model/node.h"
+
+namespace cuelock {
+
+/// Pulls the entries that a log lacks, one train at a time, from whichever node answers.
+class Fetcher {
+ public:
+  /// `fallback_sources` are tried in turn when the node that announced a position does not answer.
+  Fetcher(NodeContext& context, const Log& log, std::vector<NodeId> fallback_sources);
+
+  /// Records that `source` has `position`.
+  void announce_position(NodeId source, LogPosition position);
+  /// Called after `update` was merged into the log, or ignored.
+  void observe_update(NodeId source, const FeedUpdate& update, bool log_changed);
+  /// Fetches if the log is behind an announced position, or if `forced`. `release` is a position
+  /// that every up-to-date log has.
+  void poll(LogPosition release, bool forced = false);
+
+ private:
+  NodeContext& context_;
+  const Log& log_;
+  std::vector<NodeId> fallback_sources_;
+  std::size_t next_fallback_;
+  NodeId source_;
+  LogPosition target_;
+  /// The end of the last slice that attached. It lets a log with a stale suffix make progress.
+  LogPosition matched_;
+  LocalTime next_fetch_time_ = kDistantPast;
+  int attempt_count_ = 0;
+};
+
+}  // namespace cuelock
