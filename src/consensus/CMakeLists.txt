@@ -1,0 +1,1 @@
+cuelock_add_component(consensus DEPENDS cuelock_storage)

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "consensus/quorum.h"
+#include "consensus/voter_store.h"
+
+namespace cuelock {
+
+/// What a candidate must know before it counts recovering voters.
+struct RecoveryPermission {
+  /// The highest term that the sink has seen. Set only while the sink is reachable.
+  std::optional<Term> sink_term;
+  /// The operator has forced recovery.
+  bool forced = false;
+};
+
+/// One attempt to become leader. The pre-vote changes no state on any voter, and shows which quorum
+/// rule can be met; the vote follows only if one can.
+class Candidate {
+ public:
+  Candidate(NodeContext& context, VoterStore& store);
+
+  /// Raises the term and requests votes.
+  void start_vote(QuorumRule rule);
+  void receive_reply(NodeId voter, const VoteReply& reply);
+  /// Returns true when the election is won.
+  [[nodiscard]] bool poll(const RecoveryPermission& permission);
+
+  [[nodiscard]] bool is_voting() const { return voting_; }
+  [[nodiscard]] QuorumRule get_rule() const { return rule_; }
+  [[nodiscard]] const Supporters& get_supporters() const { return supporters_; }
+
+ private:
+  [[nodiscard]] std::optional<QuorumRule> choose_rule(const RecoveryPermission& permission) const;
+
+  NodeContext& context_;
+  VoterStore& store_;
+  bool voting_ = false;
+  QuorumRule rule_ = QuorumRule::kOrdinary;
+  Supporters supporters_;
+  Term highest_term_;
+  LocalTime next_request_time_ = kDistantPast;
+};
+
+}  // namespace cuelock

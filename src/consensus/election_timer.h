@@ -1,0 +1,36 @@
+#pragma once
+
+#include "model/node.h"
+
+namespace cuelock {
+
+/// Decides when a voter campaigns, and when it lets others campaign.
+class ElectionTimer {
+ public:
+  explicit ElectionTimer(const NodeContext& context);
+
+  void observe_leader(NodeId leader);
+  /// Called once for each term in which this voter votes. Each further one doubles the timeout.
+  void count_election();
+  /// Restarts the timeout for an election that is still in progress.
+  void restart();
+  /// Schedules the next attempt after a campaign has started.
+  void start_attempt();
+
+  [[nodiscard]] LocalTime get_deadline(Standing standing) const;
+  /// True while a leader or an election deserves more time, so that pre-votes are refused.
+  [[nodiscard]] bool is_leader_expected() const;
+  /// True once an ordinary election has had time to succeed.
+  [[nodiscard]] bool is_recovery_due() const;
+
+ private:
+  [[nodiscard]] Duration get_timeout() const;
+
+  const NodeContext& context_;
+  NodeId last_leader_;
+  LocalTime contact_time_;
+  LocalTime attempt_time_ = kDistantPast;
+  int election_count_ = 0;
+};
+
+}  // namespace cuelock

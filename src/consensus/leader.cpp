@@ -1,0 +1,159 @@
+#include "consensus/leader.h"
+
+namespace cuelock {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 5ms;
+constexpr Duration kHealthTimeout = 50ms;
+constexpr Duration kQuorumTimeout = 150ms;
+/// Every later datagram of a train with a gap is rejected too; one rewind answers them all.
+constexpr Duration kMinRewindInterval = 1ms;
+constexpr std::int64_t kMaxInFlightEntryCount = 1024;
+constexpr std::int64_t kMaxHealthyLag = 4 * kMaxInFlightEntryCount;
+constexpr Duration kSlowSyncDuration = 50ms;
+constexpr int kHandoverSpeedRatio = 4;
+
+}  // namespace
+
+Leader::Leader(NodeContext& context, VoterStore& store, QuorumRule rule, const Supporters& electors)
+    : context_(context),
+      store_(store),
+      rule_(rule),
+      first_index_(store.append_operation(TermStart{})),
+      progress_(context.rig.voter_count),
+      pipelines_(context.rig.voter_count, {first_index_ - 1, first_index_ - 1}) {
+  for (std::size_t voter = 0; voter < progress_.size(); ++voter) {
+    if (const auto standing = electors.at(voter)) {
+      progress_[voter] = {.standing = *standing, .reply_time = context.now};
+    }
+  }
+}
+
+template <typename Predicate>
+bool Leader::has_quorum_where(QuorumRule rule, Predicate predicate) const {
+  Supporters supporters;
+  for (std::size_t voter = 0; voter < progress_.size(); ++voter) {
+    if (predicate(progress_[voter])) supporters.at(voter) = progress_[voter].standing;
+  }
+  return has_quorum(rule, supporters, progress_.size());
+}
+
+void Leader::receive_reply(const Origin& origin, const AppendReply& reply) {
+  auto& progress = progress_.at(origin.node.value);
+  // A restarted voter may have lost what its previous incarnation acknowledged.
+  if (progress.incarnation != origin.incarnation) progress = {.incarnation = origin.incarnation};
+  progress.standing = std::max(progress.standing, reply.standing);
+  progress.received_index = std::max(progress.received_index, reply.received_index);
+  progress.durable_index = std::max(progress.durable_index, reply.durable_index);
+  progress.sync_duration = reply.sync_duration;
+  progress.reply_time = context_.now;
+
+  auto& pipeline = pipelines_[origin.node.value];
+  if (reply.resend_after && context_.now >= pipeline.rewind_time + kMinRewindInterval) {
+    const auto after = std::min(*reply.resend_after, pipeline.sent_index);
+    pipeline = {after, after, context_.now};
+  }
+  pipeline.window_start = std::max(pipeline.window_start, progress.received_index);
+  pipeline.sent_index = std::max(pipeline.sent_index, progress.received_index);
+}
+
+void Leader::poll() {
+  auto& own = progress_[context_.id.value];
+  own = {context_.incarnation,
+         store_.get_standing(),
+         store_.get_log().get_last_index(),
+         store_.get_durable().last_index,
+         own.readmit_index,
+         store_.get_sync_duration(),
+         context_.now};
+  for (NodeId voter; voter.value < progress_.size(); ++voter) {
+    auto& progress = progress_[voter.value];
+    if (progress.standing != Standing::kAdmitted && progress.incarnation != Incarnation() &&
+        progress.readmit_index == LogIndex()) {
+      progress.readmit_index = store_.append_operation(Readmit{voter, progress.incarnation});
+    }
+  }
+  const auto has_first_entry = [&](const Progress& progress) {
+    return progress.durable_index >= first_index_;
+  };
+  if (has_quorum_where(QuorumRule::kOrdinary, has_first_entry)) rule_ = QuorumRule::kOrdinary;
+}
+
+void Leader::send_requests(LogIndex commit_index, const LeaderNotice& notice) {
+  if (commit_index != sent_commit_index_ || notice.accepting != sent_accepting_) {
+    next_heartbeat_time_ = context_.now;
+  }
+  sent_commit_index_ = commit_index;
+  sent_accepting_ = notice.accepting;
+  const bool heartbeat_due = context_.check_interval(next_heartbeat_time_, kHeartbeatInterval);
+
+  const auto& log = store_.get_log();
+  for (NodeId voter; voter.value < progress_.size(); ++voter) {
+    auto& pipeline = pipelines_[voter.value];
+    const auto last =
+        std::min(log.get_last_index(), pipeline.window_start + kMaxInFlightEntryCount);
+    if (voter == context_.id || (pipeline.sent_index == last && !heartbeat_due)) continue;
+    // A heartbeat attaches at `sent_index`, so a follower that lost a datagram rejects it.
+    for (auto& slice : log.copy_train(pipeline.sent_index, last)) {
+      pipeline.sent_index = slice.get_last_index();
+      const auto& progress = progress_[voter.value];
+      context_.send_message(voter, AppendRequest{store_.get_term(), std::move(slice), commit_index,
+                                                 progress.readmit_index, progress.incarnation,
+                                                 get_healthy_voters(commit_index), notice});
+    }
+  }
+}
+
+LogIndex Leader::find_commit_index() const {
+  LogIndex commit_index;
+  for (const auto& candidate : progress_) {
+    const auto index = candidate.durable_index;
+    // Counting copies does not commit an entry of an earlier term (Raft, figure 8).
+    if (index >= first_index_ && index > commit_index &&
+        has_quorum_where(rule_,
+                         [&](const Progress& other) { return other.durable_index >= index; })) {
+      commit_index = index;
+    }
+  }
+  return commit_index;
+}
+
+bool Leader::has_live_quorum() const {
+  return has_quorum_where(rule_, [&](const Progress& progress) {
+    return context_.now - progress.reply_time < kQuorumTimeout;
+  });
+}
+
+VoterSet Leader::get_healthy_voters(LogIndex commit_index) const {
+  VoterSet healthy;
+  for (std::size_t voter = 0; voter < progress_.size(); ++voter) {
+    const auto& progress = progress_[voter];
+    healthy[voter] = progress.standing == Standing::kAdmitted &&
+                     context_.now - progress.reply_time < kHealthTimeout &&
+                     (voter == context_.id.value ||
+                      commit_index - pipelines_[voter].window_start <= kMaxHealthyLag);
+  }
+  return healthy;
+}
+
+LogIndex Leader::get_readmit_index() const {
+  return progress_[context_.id.value].readmit_index;
+}
+
+std::optional<NodeId> Leader::find_successor(LogIndex commit_index) const {
+  const auto& own = progress_[context_.id.value];
+  if (own.sync_duration < kSlowSyncDuration || own.durable_index >= commit_index)
+    return std::nullopt;
+  const auto healthy = get_healthy_voters(commit_index);
+  for (NodeId voter; voter.value < progress_.size(); ++voter) {
+    const auto& progress = progress_[voter.value];
+    if (healthy[voter.value] && progress.received_index == own.received_index &&
+        progress.durable_index >= commit_index &&
+        progress.sync_duration * kHandoverSpeedRatio < own.sync_duration) {
+      return voter;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace cuelock

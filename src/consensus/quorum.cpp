@@ -1,0 +1,33 @@
+#include "consensus/quorum.h"
+
+#include <algorithm>
+
+namespace cuelock {
+
+bool has_quorum(QuorumRule rule, const Supporters& supporters, std::size_t voter_count) {
+  const auto count_supporters = [&](Standing minimum) {
+    return static_cast<std::size_t>(
+        std::ranges::count_if(supporters, [&](auto standing) { return standing >= minimum; }));
+  };
+  const auto majority = (voter_count / 2) + 1;
+  if (count_supporters(Standing::kAdmitted) >= majority) return true;
+  switch (rule) {
+    case QuorumRule::kOrdinary:
+      break;
+    case QuorumRule::kCold:
+      return count_supporters(Standing::kUnverified) > majority;
+    case QuorumRule::kUnanimous:
+      return count_supporters(Standing::kEmpty) == voter_count;
+    case QuorumRule::kForced:
+      return count_supporters(Standing::kEmpty) >= majority;
+  }
+  return false;
+}
+
+Term get_next_term(QuorumRule rule, Term highest_known) {
+  constexpr int kGenerationShift = 32;
+  if (rule <= QuorumRule::kCold) return highest_known + 1;
+  return Term(((highest_known.value >> kGenerationShift) + 1) << kGenerationShift);
+}
+
+}  // namespace cuelock

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "model/status.h"
+
+namespace cuelock {
+
+/// Which sets of voters can elect a leader and commit its first entries.
+enum class QuorumRule : std::uint8_t {
+  /// A majority of admitted voters.
+  kOrdinary,
+  /// A majority plus one of voters that are not empty. It shares two voters with every majority, so
+  /// one of them may have a rolled-back disk.
+  kCold,
+  /// All voters, so the winner has the best log that still exists.
+  kUnanimous,
+  /// Any majority, on the operator's decision.
+  kForced,
+};
+
+/// The standing of each voter that supports a decision, indexed by NodeId.
+using Supporters = std::array<std::optional<Standing>, kMaxVoterCount>;
+
+/// An ordinary quorum satisfies every rule.
+[[nodiscard]] bool has_quorum(QuorumRule rule, const Supporters& supporters,
+                              std::size_t voter_count);
+
+/// The term in which to campaign. Under the last two rules the electors may have forgotten terms,
+/// so it is the first of the next generation.
+[[nodiscard]] Term get_next_term(QuorumRule rule, Term highest_known);
+
+}  // namespace cuelock

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "storage/write_ahead_log.h"
+
+namespace cuelock {
+
+/// A voter's write-ahead log, and whether the voter may trust it.
+///
+/// A rolled-back disk looks valid. So an admitted voter copies the end of its chain of records to
+/// the marker after each sync, before it sends anything that depends on that sync. A disk that has
+/// the marked record therefore has everything that the voter ever promised.
+class VoterStore : private WriteAheadLog {
+ public:
+  VoterStore(NodeContext& context, Disk& disk);
+
+  using WriteAheadLog::append_operation;
+  using WriteAheadLog::get_durable;
+  using WriteAheadLog::get_hard_state;
+  using WriteAheadLog::get_log;
+  using WriteAheadLog::get_sync_duration;
+  using WriteAheadLog::merge_slice;
+  using WriteAheadLog::start_write;
+
+  [[nodiscard]] Standing get_standing() const { return standing_; }
+  [[nodiscard]] Term get_term() const { return get_hard_state().term; }
+  /// True once the current term and vote are synced.
+  [[nodiscard]] bool is_vote_durable() const;
+
+  /// Takes note of a completed write and updates the marker.
+  void poll();
+  /// Called repeatedly once this incarnation's Readmit entry is committed.
+  void complete_readmission(LogIndex readmit_index);
+
+ private:
+  void write_marker();
+
+  NodeContext& context_;
+  Disk& disk_;
+  Standing standing_ = Standing::kAdmitted;
+};
+
+}  // namespace cuelock
