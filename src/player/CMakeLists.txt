@@ -1,0 +1,1 @@
+cuelock_add_component(player DEPENDS cuelock_clock cuelock_feed cuelock_timeline)

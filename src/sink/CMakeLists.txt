@@ -1,0 +1,1 @@
+cuelock_add_component(sink DEPENDS cuelock_clock cuelock_feed cuelock_storage cuelock_timeline)

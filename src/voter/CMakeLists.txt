@@ -1,0 +1,1 @@
+cuelock_add_component(voter DEPENDS cuelock_feed cuelock_sequencer)

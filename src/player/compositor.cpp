@@ -1,0 +1,49 @@
+#include "player/compositor.h"
+
+#include <boost/container/static_vector.hpp>
+
+#include "base/hash.h"
+
+namespace cuelock {
+namespace {
+
+constexpr std::size_t kHashedWordsPerLayer = 5;
+/// The far distance keeps steady playback loaded. The near one covers a layer that has just
+/// started.
+constexpr std::array<std::int64_t, 2> kPrefetchDistances{1, 12};
+
+}  // namespace
+
+std::optional<std::uint64_t> compose_frame(const SurfaceState& state, ShowFrame frame,
+                                           MediaSource& media, Renderer& renderer) {
+  boost::container::static_vector<std::string_view, kLayerCount> media_frames;
+  boost::container::static_vector<std::uint64_t, kLayerCount * kHashedWordsPerLayer> words;
+  bool complete = true;
+  for (std::size_t index = 0; index < kLayerCount; ++index) {
+    const auto& layer = state.layers[index];
+    if (!layer || layer->get_opacity(frame) == 0) continue;
+    const auto position = layer->get_position(frame);
+    const auto bytes = media.request_frame(position);
+    if (!bytes) {
+      complete = false;
+      continue;
+    }
+    media_frames.push_back(*bytes);
+    words.insert(words.end(),
+                 {index, position.asset.value, static_cast<std::uint64_t>(position.frame),
+                  static_cast<std::uint64_t>(layer->get_opacity(frame)), hash_bytes(*bytes)});
+  }
+  if (!complete) return std::nullopt;
+  renderer.render_frame({media_frames.data(), media_frames.size()});
+  return hash_words({words.data(), words.size()});
+}
+
+void prefetch_layers(const SurfaceState& state, ShowFrame frame, MediaSource& media) {
+  for (const auto distance : kPrefetchDistances) {
+    for (const auto& layer : state.layers) {
+      if (layer) media.request_frame(layer->get_position(frame + distance));
+    }
+  }
+}
+
+}  // namespace cuelock

@@ -1,0 +1,130 @@
+#include "player/player.h"
+
+#include "base/overloaded.h"
+#include "feed/feed_source.h"
+#include "player/compositor.h"
+
+namespace cuelock {
+namespace {
+
+/// A cue within this time is imminent: its first media frame is loaded before it is held.
+constexpr Duration kMediaHorizon = 500ms;
+/// After this time the player asks other nodes for a release that the sink may have failed to send.
+constexpr Duration kReleaseTimeout = 12ms;
+/// Reports announce a player that sends no records yet. Afterwards the sink asks when it needs one.
+constexpr Duration kStartupReportInterval = 20ms;
+
+}  // namespace
+
+Player::Player(NodeContext& context, MediaSource& media, Renderer& renderer)
+    : context_(context),
+      media_(media),
+      renderer_(renderer),
+      clock_(context, {}),
+      feed_(context, {}),
+      log_(feed_.get_log()),
+      timeline_(context, log_, context.rig.get_surface(context.id)) {}
+
+void Player::receive_message(const Origin& origin, const Message& message) {
+  std::visit(Overloaded{
+                 [&](const FeedUpdate& update) { handle_update(origin.node, update); },
+                 [&](const FetchRequest& request) {
+                   serve_fetch(context_, origin.node, request, log_, release_);
+                 },
+                 [&](const Tally& tally) { fence_ = tally.fence; },
+                 [&](const RecordRequest& request) {
+                   if (record_ && record_->show_frame == request.frame) record_due_ = true;
+                 },
+                 [&](const ClockProbe& probe) { clock_.answer_probe(origin, probe); },
+                 [&](const ClockReply& reply) { clock_.receive_reply(origin, reply); },
+                 [](const auto&) {},
+             },
+             message);
+}
+
+void Player::handle_update(NodeId source, const FeedUpdate& update) {
+  feed_.receive_update(source, update, release_);
+  if (!log_.contains(release_)) {
+    context_.record_event("released_entries_replaced");
+    release_ = {};
+  }
+  announced_release_ = std::max(announced_release_, update.release);
+  adopt_release(update.release);
+  adopt_release(announced_release_);
+  if (source == context_.rig.get_sink()) next_report_time_ = context_.now;
+}
+
+void Player::adopt_release(LogPosition release) {
+  if (release <= release_ || !log_.contains(release)) return;
+  release_ = release;
+  awaiting_release_since_ = kDistantFuture;
+  if (release == announced_release_ && !std::exchange(caught_up_, true)) {
+    context_.record_event("player_caught_up");
+  }
+}
+
+void Player::poll() {
+  clock_.poll();
+  timeline_.follow_log(release_.index);
+  poll_feed();
+
+  auto frame = clock_.get_frame_at(context_.now).value_or(ShowFrame()) + 1;
+  // A small correction of the clock across a frame boundary does not render a frame twice.
+  if (record_ && record_->show_frame == frame + 1) frame = record_->show_frame;
+  report_progress(frame);
+  if (const auto* estimate = clock_.get_estimate(); estimate != nullptr && caught_up_) {
+    render_frame(frame);
+    context_.wake_at(estimate->to_local_time(context_.rig.get_render_start(frame + 1)));
+  }
+}
+
+void Player::poll_feed() {
+  awaiting_release_since_ = timeline_.get_unreleased().empty()
+                                ? kDistantFuture
+                                : std::min(awaiting_release_since_, context_.now);
+  feed_.get_fetcher().poll(release_,
+                           context_.check_deadline(awaiting_release_since_ + kReleaseTimeout));
+}
+
+void Player::render_frame(ShowFrame frame) {
+  const auto& schedule = timeline_.advance_to(frame);
+  const auto& history = schedule.get_history();
+  // A release that arrives after the render start can still make the deadline: render again.
+  if (!record_ || record_->show_frame != frame || !history.matches(*record_)) {
+    const auto content_hash = compose_frame(schedule.get_surface_state(), frame, media_, renderer_);
+    prefetch_layers(schedule.get_surface_state(), frame, media_);
+    if (!content_hash) return;
+    record_ = {frame, Epoch(), history.cue_sequence, history.hash, *content_hash};
+  }
+  const auto epoch =
+      fence_.get_valid_epoch(context_.rig.get_slot(context_.id), context_.incarnation);
+  if (std::exchange(record_due_, false) || record_->epoch != epoch) {
+    record_->epoch = epoch;
+    context_.send_message(context_.rig.get_sink(), *record_);
+  }
+}
+
+void Player::report_progress(ShowFrame frame) {
+  const PlayerReport report{find_held_position(frame), release_, frame};
+  if (report.held != sent_report_.held || report.release != sent_report_.release ||
+      context_.now >= next_report_time_) {
+    sent_report_ = report;
+    next_report_time_ = record_ ? kDistantFuture : context_.now + kStartupReportInterval;
+    context_.send_message(context_.rig.get_sink(), report);
+  }
+  context_.wake_at(next_report_time_);
+}
+
+LogPosition Player::find_held_position(ShowFrame frame) {
+  if (!record_) return release_;
+  auto held_index = log_.get_last_index();
+  const auto horizon = frame + context_.rig.frame_rate.count_frames(kMediaHorizon);
+  for (const auto& [index, position] : timeline_.list_media_needs(horizon)) {
+    if (!media_.request_frame(position) && index > release_.index) {
+      held_index = std::min(held_index, index - 1);
+    }
+  }
+  return log_.get_position(held_index);
+}
+
+}  // namespace cuelock

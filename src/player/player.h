@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+
+#include "clock/clock_follower.h"
+#include "feed/feed_follower.h"
+#include "model/devices.h"
+#include "timeline/timeline.h"
+
+namespace cuelock {
+
+/// A playback server for one surface. It never knows or decides whether it is on air: it renders
+/// every frame and sends the record with the epoch that the sink's last tally allows.
+class Player final : public Node {
+ public:
+  Player(NodeContext& context, MediaSource& media, Renderer& renderer);
+
+  void receive_message(const Origin& origin, const Message& message) override;
+  void poll() override;
+
+ private:
+  void handle_update(NodeId source, const FeedUpdate& update);
+  void adopt_release(LogPosition release);
+  void poll_feed();
+  void render_frame(ShowFrame frame);
+  void report_progress(ShowFrame frame);
+  /// Also starts loading the media of upcoming cues.
+  [[nodiscard]] LogPosition find_held_position(ShowFrame frame);
+
+  NodeContext& context_;
+  MediaSource& media_;
+  Renderer& renderer_;
+  ClockFollower clock_;
+  FeedFollower feed_;
+  const Log& log_;
+  Timeline timeline_;
+
+  /// The highest release that the log has, and the highest that any node has announced.
+  LogPosition release_;
+  LogPosition announced_release_;
+  /// Set once those two have been equal. Until then a record could only be a mismatch.
+  bool caught_up_ = false;
+  /// Since when the log has had unreleased requests without a new release.
+  LocalTime awaiting_release_since_ = kDistantFuture;
+
+  Fence fence_;
+  std::optional<FrameRecord> record_;
+  bool record_due_ = false;
+  PlayerReport sent_report_;
+  LocalTime next_report_time_ = kDistantPast;
+};
+
+}  // namespace cuelock

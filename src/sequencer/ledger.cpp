@@ -1,0 +1,122 @@
+#include "sequencer/ledger.h"
+
+#include <algorithm>
+
+#include "wire/operation_codec.h"
+
+namespace cuelock {
+
+const RequestRecord* LedgerState::find_request(const std::string& request_id) const {
+  const auto found = requests.find(request_id);
+  return found == requests.end() ? nullptr : &found->second;
+}
+
+Ledger::Ledger(NodeContext& context, const Log& log) : context_(context), log_(log) {
+  reset_state();
+  follow_log();
+}
+
+void Ledger::reset_state() {
+  position_ = {};
+  state_ = {};
+  state_.epochs.resize(context_.rig.surfaces.size());
+}
+
+void Ledger::follow_log() {
+  if (!log_.contains(position_)) {
+    context_.record_event("ledger_rebuilt");
+    reset_state();
+  }
+  while (position_.index < log_.get_last_index()) {
+    position_ = log_.get_position(position_.index + 1);
+    auto operation = decode_entry(log_.get_entry(position_.index));
+    std::visit([this](auto& alternative) { apply_operation(alternative); }, operation);
+  }
+}
+
+RequestRecord& Ledger::add_record(const StampedRequest& stamped) {
+  const auto& request = stamped.request;
+  return state_.requests[request.request_id] = {
+             .fingerprint = compute_fingerprint(request),
+             .is_cue = std::holds_alternative<Cue>(request.command),
+             .reply = {.log_index = position_.index,
+                       .received_frame = stamped.received_frame,
+                       .requested_frame = stamped.requested_frame,
+                       .assigned_frame = stamped.assigned_frame,
+                       .skipped_surfaces = stamped.skipped_surfaces.to_vector()}};
+}
+
+void Ledger::refuse_request(const RefusedRequest& refused) {
+  auto& record = state_.requests.at(refused.stamped.request.request_id);
+  record.decision_index = position_.index;
+  record.reply.status = ReplyStatus::kRefused;
+  record.reply.reason = refused.refusal.reason;
+  record.reply.assigned_frame = {};
+  record.reply.skipped_surfaces.clear();
+  record.reply.failed_surfaces = refused.refusal.dark_surfaces.to_vector();
+}
+
+void Ledger::apply_operation(StampedRequest& stamped) {
+  auto& record = add_record(stamped);
+  const auto& request = stamped.request;
+  const auto* change = std::get_if<ServiceChange>(&request.command);
+  if (change == nullptr) {
+    if (!request.at_frame && !request.delay_frames) {
+      state_.minimum_frame = std::max(state_.minimum_frame, stamped.assigned_frame);
+    }
+    state_.undecided.push_back({position_, std::move(stamped)});
+    return;
+  }
+  record.decision_index = position_.index;
+  record.reply.status = ReplyStatus::kAcknowledged;
+  if (change->in_service) {
+    state_.out_of_service.erase(change->surface);
+    state_.disabled_by_operator.erase(change->surface);
+  } else {
+    state_.out_of_service.insert(change->surface);
+    if (!request.request_id.empty()) state_.disabled_by_operator.insert(change->surface);
+  }
+}
+
+void Ledger::apply_operation(const RefusedRequest& refused) {
+  add_record(refused.stamped);
+  refuse_request(refused);
+}
+
+void Ledger::apply_operation(const Reschedule& reschedule) {
+  state_.release_index = std::max(state_.release_index, reschedule.release_index);
+  state_.minimum_frame = std::max(state_.minimum_frame, reschedule.frame);
+  for (const auto& refused : apply_reschedule(state_.undecided, reschedule))
+    refuse_request(refused);
+  for (const auto& [position, stamped] : state_.undecided) {
+    auto& reply = state_.requests.at(stamped.request.request_id).reply;
+    reply.assigned_frame = stamped.assigned_frame;
+    reply.skipped_surfaces = stamped.skipped_surfaces.to_vector();
+  }
+}
+
+void Ledger::apply_operation(const Outcome& outcome) {
+  state_.decided_index = outcome.last_index;
+  state_.release_index = std::max(state_.release_index, outcome.last_index);
+  for (auto& undecided = state_.undecided;
+       !undecided.empty() && undecided.front().position.index <= outcome.last_index;
+       undecided.pop_front()) {
+    const auto index = undecided.front().position.index;
+    auto& record = state_.requests.at(undecided.front().stamped.request.request_id);
+    record.decision_index = position_.index;
+    const auto unconfirmed =
+        std::ranges::lower_bound(outcome.unconfirmed_cues, index, {}, &UnconfirmedCue::index);
+    if (unconfirmed != outcome.unconfirmed_cues.end() && unconfirmed->index == index) {
+      record.reply.failed_surfaces = unconfirmed->surfaces.to_vector();
+    } else {
+      record.reply.status = ReplyStatus::kAcknowledged;
+    }
+  }
+}
+
+void Ledger::apply_operation(const TakeoverList& list) {
+  for (const auto& takeover : list.takeovers)
+    state_.epochs.at(takeover.surface.value) = takeover.epoch;
+}
+
+}  // namespace cuelock

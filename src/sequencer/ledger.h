@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <unordered_map>
+
+#include "model/node.h"
+#include "timeline/pending_requests.h"
+
+namespace cuelock {
+
+struct RequestRecord {
+  std::uint64_t fingerprint = 0;
+  bool is_cue = false;
+  /// The entry that decides `reply`. The reply is final once that entry is committed.
+  std::optional<LogIndex> decision_index;
+  Reply reply;
+};
+
+/// What a voter derives from its whole log, uncommitted entries included.
+struct LedgerState {
+  std::unordered_map<std::string, RequestRecord> requests;
+  /// Cues and cancels that no Outcome covers yet.
+  PendingRequests undecided;
+  LogIndex decided_index;
+  /// The highest index that an entry declares released.
+  LogIndex release_index;
+  /// No later cue is stamped before this frame, so immediate cues run in log order.
+  ShowFrame minimum_frame;
+  SurfaceSet out_of_service;
+  /// The part of `out_of_service` that only an operator may return.
+  SurfaceSet disabled_by_operator;
+  /// The last logged epoch of each surface.
+  std::vector<Epoch> epochs;
+
+  [[nodiscard]] const RequestRecord* find_request(const std::string& request_id) const;
+};
+
+/// Keeps a LedgerState equal to a function of the log. Every voter has one, which is why each
+/// gives the same answer to a request.
+class Ledger {
+ public:
+  Ledger(NodeContext& context, const Log& log);
+
+  /// Reads new entries, or the whole log again if a suffix was replaced.
+  void follow_log();
+  [[nodiscard]] const LedgerState& get_state() const { return state_; }
+
+ private:
+  void reset_state();
+  void apply_operation(StampedRequest& stamped);
+  void apply_operation(const RefusedRequest& refused);
+  void apply_operation(const Reschedule& reschedule);
+  void apply_operation(const Outcome& outcome);
+  void apply_operation(const TakeoverList& list);
+  void apply_operation(const TermStart& /*unused*/) {}
+  void apply_operation(const Readmit& /*unused*/) {}
+  RequestRecord& add_record(const StampedRequest& stamped);
+  void refuse_request(const RefusedRequest& refused);
+
+  NodeContext& context_;
+  const Log& log_;
+  LogPosition position_;
+  LedgerState state_;
+};
+
+}  // namespace cuelock

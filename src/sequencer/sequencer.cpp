@@ -1,0 +1,161 @@
+#include "sequencer/sequencer.h"
+
+namespace cuelock {
+namespace {
+
+/// Cues are still stamped through a sink restart of this length, and then deferred.
+constexpr Duration kSinkTimeout = 250ms;
+/// Time for the report of a release made just before the cutoff to arrive.
+constexpr Duration kReportDelay = 1ms;
+constexpr std::size_t kMaxUndecidedCount = 8192;
+
+}  // namespace
+
+Sequencer::Sequencer(NodeContext& context, VoterStore& store, Ledger& ledger,
+                     const ClockFollower& clock, LogIndex release_index)
+    : context_(context),
+      store_(store),
+      ledger_(ledger),
+      clock_(clock),
+      link_(context),
+      request_{.leader = context.id, .round = {store.get_term(), 1}},
+      release_index_(std::max(release_index, ledger.get_state().release_index)) {}
+
+void Sequencer::submit_request(const ReceivedRequest& received) {
+  const auto& ledger = ledger_.get_state();
+  if (!is_accepting() || ledger.undecided.size() >= kMaxUndecidedCount ||
+      ledger.find_request(received.request.request_id) != nullptr) {
+    return;
+  }
+  append_operation(stamp_request(received, get_stamp_inputs()));
+}
+
+void Sequencer::receive_report(NodeId sender, const ReleaseReport& report) {
+  link_.observe_report(sender);
+  if (report.round != request_.round) return;
+  if (is_round_open() && report.sink_incarnation != request_.sink_incarnation) {
+    context_.record_event("sink_restart_detected");
+    start_round();
+    return;
+  }
+  sink_clock_era_ = report.clock_era;
+  dark_surfaces_ = report.dark_surfaces;
+  if (report.release.index > release_index_) {
+    release_index_ = report.release.index;
+    miss_count_ = 0;
+  }
+  if (!is_clock_current()) return;
+  if (report.presenting) {
+    presenting_time_ = context_.now;
+    update_optional_surfaces();
+  }
+  if (!is_round_open()) append_reschedule(report.sink_incarnation);
+  append_outcome(report.outcome);
+}
+
+void Sequencer::log_takeovers(const SinkStatus& status) {
+  TakeoverList list;
+  for (SurfaceId id; id.value < status.surfaces.size(); ++id) {
+    const auto& surface = status.surfaces[id.value];
+    if (surface.takeover_frame > ShowFrame() &&
+        surface.epoch > ledger_.get_state().epochs.at(id.value)) {
+      list.takeovers.push_back({id, surface.epoch, surface.takeover_frame});
+    }
+  }
+  if (!list.takeovers.empty()) append_operation(list);
+}
+
+void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters) {
+  if (is_round_open()) check_unreleased_requests();
+  if (is_round_open()) {
+    const auto after = std::max(request_.limit.index, request_.reschedule_index - 1);
+    request_.limit = store_.get_log().find_last_timed(after, commit_index).value_or(request_.limit);
+  }
+  const auto& ledger = ledger_.get_state();
+  request_.decided_index = ledger.decided_index;
+  request_.out_of_service = ledger.out_of_service;
+  request_.healthy_voters = healthy_voters;
+  link_.send_request(request_, !is_round_open() || !ledger.undecided.empty() ||
+                                   request_.limit.index > release_index_);
+}
+
+bool Sequencer::is_clock_current() const {
+  return clock_.get_estimate() != nullptr && clock_.get_bound().era == sink_clock_era_;
+}
+
+bool Sequencer::is_accepting() const {
+  return context_.now - presenting_time_ < kSinkTimeout && is_clock_current();
+}
+
+StampInputs Sequencer::get_stamp_inputs() const {
+  return {context_.rig, ledger_.get_state(), clock_.get_estimate()->to_show_time(context_.now),
+          dark_surfaces_};
+}
+
+LogIndex Sequencer::append_operation(const Operation& operation) {
+  const auto index = store_.append_operation(operation);
+  ledger_.follow_log();
+  return index;
+}
+
+void Sequencer::start_round() {
+  request_ = {.leader = context_.id, .round = {get_term(), request_.round.counter + 1}};
+}
+
+void Sequencer::append_reschedule(Incarnation sink_incarnation) {
+  const auto reschedule = make_reschedule(release_index_, miss_count_, get_stamp_inputs());
+  if (!reschedule.refused_entries.empty()) context_.record_event("reschedule_refused_requests");
+  request_.sink_incarnation = sink_incarnation;
+  request_.reschedule_index = append_operation(reschedule);
+}
+
+void Sequencer::append_outcome(Outcome outcome) {
+  const auto& ledger = ledger_.get_state();
+  if (ledger.undecided.empty() || outcome.last_index <= ledger.decided_index) return;
+  std::erase_if(outcome.unconfirmed_cues,
+                [&](const UnconfirmedCue& cue) { return cue.index <= ledger.decided_index; });
+  if (!outcome.unconfirmed_cues.empty()) {
+    context_.record_event("cue_unconfirmed");
+  } else if (outcome.last_index < ledger.undecided.front().position.index) {
+    return;
+  }
+  append_operation(outcome);
+}
+
+void Sequencer::update_optional_surfaces() {
+  const auto& ledger = ledger_.get_state();
+  const auto leaving = dark_surfaces_ - ledger.out_of_service;
+  const auto returning = ledger.out_of_service - dark_surfaces_ - ledger.disabled_by_operator;
+  for (const auto surface : (leaving | returning).to_vector()) {
+    if (!context_.rig.surfaces.at(surface.value).optional) continue;
+    context_.record_event("optional_surface_changed");
+    append_operation(
+        StampedRequest{{.command = ServiceChange{surface, returning.contains(surface)}}});
+  }
+}
+
+void Sequencer::check_unreleased_requests() {
+  std::optional<ShowFrame> earliest_frame;
+  const bool any_dark = !dark_surfaces_.empty();
+  for (const auto& [position, stamped] : ledger_.get_state().undecided) {
+    if (position.index <= release_index_) continue;
+    if (any_dark && !(stamped.get_required_surfaces() & dark_surfaces_).empty()) {
+      // This request would block every later one until its cutoff.
+      context_.record_event("required_surface_went_dark");
+      start_round();
+      return;
+    }
+    earliest_frame =
+        std::min(stamped.assigned_frame, earliest_frame.value_or(stamped.assigned_frame));
+  }
+  if (!earliest_frame) return;
+  const auto cutoff =
+      clock_.get_estimate()->to_local_time(context_.rig.get_cutoff(*earliest_frame));
+  if (context_.check_deadline(cutoff + kReportDelay)) {
+    context_.record_event("cutoff_missed");
+    ++miss_count_;
+    start_round();
+  }
+}
+
+}  // namespace cuelock

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "clock/clock_follower.h"
+#include "consensus/voter_store.h"
+#include "sequencer/sink_link.h"
+#include "sequencer/stamping.h"
+
+namespace cuelock {
+
+/// The leader's side of the cue path for one term: stamp, release, acknowledge, reschedule.
+///
+/// The leader may move or refuse an entry only if the sink has not released it and never will. A
+/// round establishes that: the sink's first report of a round is a promise to ignore lower rounds,
+/// and this round releases nothing below the Reschedule that the leader appends in response.
+class Sequencer {
+ public:
+  /// `release_index` is the highest release that this voter has heard of and has in its log.
+  Sequencer(NodeContext& context, VoterStore& store, Ledger& ledger, const ClockFollower& clock,
+            LogIndex release_index);
+
+  /// Stamps and appends a request. Drops it if it is a duplicate or cannot be stamped now; the
+  /// voter that received it repeats it until it is in the log.
+  void submit_request(const ReceivedRequest& received);
+  /// Requires that the log has `report.release`.
+  void receive_report(NodeId sender, const ReleaseReport& report);
+  void log_takeovers(const SinkStatus& status);
+  void poll(LogIndex commit_index, VoterSet healthy_voters);
+
+  [[nodiscard]] Term get_term() const { return request_.round.term; }
+  [[nodiscard]] bool is_accepting() const;
+
+ private:
+  [[nodiscard]] bool is_round_open() const { return request_.sink_incarnation != Incarnation(); }
+  [[nodiscard]] bool is_clock_current() const;
+  [[nodiscard]] StampInputs get_stamp_inputs() const;
+
+  LogIndex append_operation(const Operation& operation);
+  void start_round();
+  void append_reschedule(Incarnation sink_incarnation);
+  void append_outcome(Outcome outcome);
+  void update_optional_surfaces();
+  void check_unreleased_requests();
+
+  NodeContext& context_;
+  VoterStore& store_;
+  Ledger& ledger_;
+  const ClockFollower& clock_;
+  SinkLink link_;
+  /// The state of the current round, in the form in which the sink receives it.
+  ReleaseRequest request_;
+  LogIndex release_index_;
+  int miss_count_ = 0;
+
+  ShowTime sink_clock_era_;
+  SurfaceSet dark_surfaces_;
+  LocalTime presenting_time_ = kDistantPast;
+};
+
+}  // namespace cuelock

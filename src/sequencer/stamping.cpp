@@ -1,0 +1,75 @@
+#include "sequencer/stamping.h"
+
+#include <algorithm>
+
+namespace cuelock {
+namespace {
+
+/// The least time before a cutoff in which a commit and a hold are worth attempting. A miss would
+/// delay every other unreleased cue too.
+constexpr Duration kMinReleaseBudget = 5ms;
+constexpr int kMaxBackoffExponent = 8;
+
+std::optional<Refusal> find_refusal(const StampedRequest& stamped, ShowFrame frame,
+                                    const StampInputs& inputs) {
+  if (std::holds_alternative<Cancel>(stamped.request.command) && frame >= stamped.target_frame) {
+    return Refusal{RefusalReason::kCancelTooLate};
+  }
+  const auto dark_surfaces =
+      (stamped.get_required_surfaces() - inputs.ledger.out_of_service) & inputs.dark_surfaces;
+  if (!dark_surfaces.empty()) return Refusal{RefusalReason::kSurfaceDark, dark_surfaces};
+  if (frame > stamped.requested_frame + stamped.request.max_delay_frames) {
+    return Refusal{RefusalReason::kTooLate};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Operation stamp_request(const ReceivedRequest& received, const StampInputs& inputs) {
+  const auto& [rig, ledger, now, dark_surfaces] = inputs;
+  const auto& request = received.request;
+  StampedRequest stamped{.request = request};
+  if (std::holds_alternative<ServiceChange>(request.command)) return stamped;
+
+  // The limit keeps a voter with a wrong clock from pushing `minimum_frame` into the future.
+  stamped.received_frame = std::min(received.received_frame, rig.frame_rate.get_frame_at(now) + 1);
+  stamped.requested_frame = request.at_frame.value_or(
+      stamped.received_frame + request.delay_frames.value_or(rig.lead_frames));
+  stamped.assigned_frame =
+      std::max({stamped.requested_frame, stamped.received_frame + rig.lead_frames,
+                rig.get_first_open_frame(now + kMinReleaseBudget), ledger.minimum_frame});
+  stamped.skipped_surfaces = get_addressed_surfaces(request) & ledger.out_of_service;
+
+  if (const auto* cancel = std::get_if<Cancel>(&request.command)) {
+    const auto* target = ledger.find_request(cancel->target_request_id);
+    if (target == nullptr || !target->is_cue || target->reply.status == ReplyStatus::kRefused) {
+      return RefusedRequest{std::move(stamped), {RefusalReason::kUnknownTarget}};
+    }
+    // If a Reschedule moves the target, it moves this cancel to the same frame and so refuses it.
+    stamped.target_index = target->reply.log_index;
+    stamped.target_frame = target->reply.assigned_frame;
+  }
+  if (const auto refusal = find_refusal(stamped, stamped.assigned_frame, inputs)) {
+    return RefusedRequest{std::move(stamped), *refusal};
+  }
+  return stamped;
+}
+
+Reschedule make_reschedule(LogIndex release_index, int miss_count, const StampInputs& inputs) {
+  const auto backoff_frames = (1 << std::clamp(miss_count - 1, 0, kMaxBackoffExponent)) - 1;
+  Reschedule reschedule{
+      release_index,
+      inputs.rig.get_first_open_frame(inputs.now + kMinReleaseBudget) + backoff_frames,
+      inputs.ledger.out_of_service};
+  for (const auto& [position, stamped] : inputs.ledger.undecided) {
+    if (position.index <= release_index) continue;
+    const auto frame = std::max(stamped.assigned_frame, reschedule.frame);
+    if (const auto refusal = find_refusal(stamped, frame, inputs)) {
+      reschedule.refused_entries.push_back({position.index, *refusal});
+    }
+  }
+  return reschedule;
+}
+
+}  // namespace cuelock

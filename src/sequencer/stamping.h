@@ -1,0 +1,25 @@
+#pragma once
+
+// The rules that choose a request's frame or refuse it, as pure functions.
+
+#include "sequencer/ledger.h"
+
+namespace cuelock {
+
+/// What the leader knows when it stamps.
+struct StampInputs {
+  const Rig& rig;
+  const LedgerState& ledger;
+  ShowTime now;
+  SurfaceSet dark_surfaces;
+};
+
+/// Returns a StampedRequest or a RefusedRequest.
+[[nodiscard]] Operation stamp_request(const ReceivedRequest& received, const StampInputs& inputs);
+
+/// Gives the requests above `release_index` another frame. `miss_count` is the number of
+/// consecutive missed cutoffs.
+[[nodiscard]] Reschedule make_reschedule(LogIndex release_index, int miss_count,
+                                         const StampInputs& inputs);
+
+}  // namespace cuelock

@@ -1,0 +1,60 @@
+#include "sink/confirmation_tracker.h"
+
+namespace cuelock {
+namespace {
+
+constexpr std::size_t kMaxReportedCueCount = 64;
+
+}  // namespace
+
+void ConfirmationTracker::add_request(const PendingRequest& request) {
+  const auto required = request.stamped.get_required_surfaces();
+  if (!required.empty())
+    open_cues_[request.position.index] = {request.stamped.assigned_frame, required};
+}
+
+void ConfirmationTracker::confirm_adoption(SurfaceId surface, LogIndex release_index,
+                                           ShowFrame first_frame) {
+  for (auto entry = open_cues_.begin();
+       entry != open_cues_.end() && entry->first <= release_index;) {
+    auto& [frame, missing_surfaces] = entry->second;
+    if (frame >= first_frame) missing_surfaces.erase(surface);
+    entry = missing_surfaces.empty() ? open_cues_.erase(entry) : std::next(entry);
+  }
+}
+
+void ConfirmationTracker::close_tick(ShowFrame tick, const SurfaceSet& presented) {
+  std::erase_if(open_cues_, [&](const auto& entry) {
+    const auto& [index, cue] = entry;
+    if (cue.frame > tick) return false;
+    const auto missing =
+        cue.frame == tick ? cue.missing_surfaces - presented : cue.missing_surfaces;
+    if (!missing.empty()) unconfirmed_cues_[index] = missing;
+    return true;
+  });
+}
+
+void ConfirmationTracker::forget_decided(LogIndex decided_index) {
+  open_cues_.erase(open_cues_.begin(), open_cues_.upper_bound(decided_index));
+  unconfirmed_cues_.erase(unconfirmed_cues_.begin(), unconfirmed_cues_.upper_bound(decided_index));
+}
+
+bool ConfirmationTracker::has_cue_at(ShowFrame frame) const {
+  return std::ranges::any_of(open_cues_,
+                             [&](const auto& entry) { return entry.second.frame == frame; });
+}
+
+Outcome ConfirmationTracker::get_outcome(LogIndex decided_index, LogIndex release_index) const {
+  Outcome outcome{.last_index = release_index};
+  if (const auto open = open_cues_.upper_bound(decided_index); open != open_cues_.end()) {
+    outcome.last_index = std::min(release_index, open->first - 1);
+  }
+  for (auto entry = unconfirmed_cues_.upper_bound(decided_index);
+       entry != unconfirmed_cues_.end() && entry->first <= outcome.last_index; ++entry) {
+    outcome.unconfirmed_cues.push_back({entry->first, entry->second});
+    if (outcome.unconfirmed_cues.size() == kMaxReportedCueCount) outcome.last_index = entry->first;
+  }
+  return outcome;
+}
+
+}  // namespace cuelock

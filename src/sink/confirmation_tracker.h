@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "timeline/pending_requests.h"
+
+namespace cuelock {
+
+/// Collects, for each released cue, the surfaces that have not confirmed it. A cue's result is
+/// fixed when none is left or when its frame has passed.
+class ConfirmationTracker {
+ public:
+  void add_request(const PendingRequest& request);
+  /// `surface` shows, on their frames, the cues up to `release_index` that start at or after
+  /// `first_frame`.
+  void confirm_adoption(SurfaceId surface, LogIndex release_index, ShowFrame first_frame);
+  /// Fixes the results of the cues up to `tick`. `presented` confirm those of `tick` itself.
+  void close_tick(ShowFrame tick, const SurfaceSet& presented);
+  /// Drops the results that a released Outcome has recorded.
+  void forget_decided(LogIndex decided_index);
+
+  [[nodiscard]] bool has_cue_at(ShowFrame frame) const;
+  /// The fixed results above `decided_index`, as far as they are consecutive and fit one message.
+  [[nodiscard]] Outcome get_outcome(LogIndex decided_index, LogIndex release_index) const;
+
+ private:
+  struct OpenCue {
+    ShowFrame frame;
+    SurfaceSet missing_surfaces;
+  };
+
+  std::map<LogIndex, OpenCue> open_cues_;
+  std::map<LogIndex, SurfaceSet> unconfirmed_cues_;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,69 @@
+#include "sink/player_table.h"
+
+#include <algorithm>
+
+namespace cuelock {
+namespace {
+
+constexpr Duration kPlayerTimeout = 100ms;
+
+}  // namespace
+
+PlayerTable::PlayerTable(NodeContext& context)
+    : context_(context),
+      timeout_(std::max(kPlayerTimeout, 2 * context.rig.frame_rate.get_period())),
+      surfaces_(context.rig.surfaces.size()) {}
+
+PlayerTable::Process& PlayerTable::touch_process(const Origin& origin) {
+  auto& processes = surfaces_.at(context_.rig.get_surface(origin.node).value);
+  auto* process = std::ranges::find(processes, origin.incarnation, &Process::incarnation);
+  if (process == processes.end()) {
+    process = std::ranges::min_element(processes, {}, &Process::message_time);
+    *process = {origin.node, origin.incarnation};
+  }
+  process->message_time = context_.now;
+  return *process;
+}
+
+void PlayerTable::observe_record(const Origin& origin, bool usable) {
+  auto& process = touch_process(origin);
+  if (usable) process.usable_record_time = origin.arrival;
+}
+
+bool PlayerTable::observe_report(const Origin& origin, const PlayerReport& report) {
+  auto& process = touch_process(origin);
+  process.held = std::max(process.held, report.held);
+  process.release = std::max(process.release, report.release);
+  return is_ready(process);
+}
+
+bool PlayerTable::is_ready(const Process& process) const {
+  return context_.now - process.usable_record_time < timeout_;
+}
+
+LogIndex PlayerTable::get_held_index(SurfaceId surface, LogPosition limit) const {
+  LogIndex held_index;
+  for (const auto& process : surfaces_[surface.value]) {
+    // Two positions of one term are in the same leader's log, so one is a prefix of the other.
+    if (is_ready(process) && process.held.term == limit.term) {
+      held_index = std::max(held_index, process.held.index);
+    }
+  }
+  return std::min(held_index, limit.index);
+}
+
+std::vector<NodeId> PlayerTable::list_lagging_players(LogPosition limit, LogPosition release,
+                                                      bool ready_only) const {
+  std::vector<NodeId> players;
+  for (const auto& processes : surfaces_) {
+    for (const auto& process : processes) {
+      const bool included =
+          ready_only ? is_ready(process) : context_.now - process.message_time < timeout_;
+      if (included && (process.held < limit || process.release < release))
+        players.push_back(process.player);
+    }
+  }
+  return players;
+}
+
+}  // namespace cuelock

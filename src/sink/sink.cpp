@@ -1,0 +1,239 @@
+#include "sink/sink.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "feed/feed_source.h"
+#include "sink/release_rule.h"
+
+namespace cuelock {
+namespace {
+
+/// How long presentation waits for absent players: during a show, and when the whole rig starts.
+constexpr Duration kRestartWarmUpTimeout = 50ms;
+constexpr Duration kColdWarmUpTimeout = 2s;
+constexpr Duration kReminderInterval = 3ms;
+/// The interval of reminders to players that are not ready.
+constexpr Duration kFullReminderInterval = 20ms;
+constexpr Duration kStatusInterval = 100ms;
+/// When missing records are requested, as percentages of a tick before its deadline.
+constexpr std::array kRecordRequestPercentages{50, 32, 16};
+
+std::optional<ShowTime> get_marked_time(const SinkStore& store, const Rig& rig) {
+  const auto tick = store.get_marked_tick();
+  return tick ? std::optional(rig.frame_rate.get_frame_start(*tick)) : std::nullopt;
+}
+
+}  // namespace
+
+Sink::Sink(NodeContext& context, Disk& disk, TickRecorder& recorder)
+    : context_(context),
+      recorder_(recorder),
+      store_(context, disk),
+      clock_(context, store_.get_clock_bound(), get_marked_time(store_, context.rig)),
+      feed_(context, store_.get_stored_log()),
+      log_(feed_.get_log()),
+      timeline_(context, log_, std::nullopt,
+                [this](const PendingRequest& request) { confirmations_.add_request(request); }),
+      switcher_(context),
+      players_(context),
+      leader_link_(context) {}
+
+void Sink::receive_message(const Origin& origin, const Message& message) {
+  const auto release = store_.get_release();
+  std::visit(
+      Overloaded{
+          [&](const FrameRecord& record) { handle_record(origin, record); },
+          [&](const PlayerReport& report) { handle_report(origin, report); },
+          [&](const ReleaseRequest& request) {
+            leader_link_.receive_request(origin.node, request);
+            feed_.get_fetcher().announce_position(origin.node, request.limit);
+          },
+          [&](const FeedUpdate& update) { feed_.receive_update(origin.node, update, release); },
+          [&](const FetchRequest& request) {
+            // Voters take the entries up to `release` for committed.
+            if (log_.contains(release)) serve_fetch(context_, origin.node, request, log_, release);
+          },
+          [&](const ClockProbe& probe) { clock_.answer_probe(origin, probe); },
+          [&](const ClockReply& reply) { clock_.receive_reply(origin, reply); },
+          [](const auto&) {},
+      },
+      message);
+}
+
+void Sink::handle_record(const Origin& origin, const FrameRecord& record) {
+  bool usable = false;
+  if (clock_.is_running()) {
+    usable = switcher_.receive_record(origin, record,
+                                      std::max(open_tick_, get_frame_at(origin.arrival) + 1));
+  }
+  players_.observe_record(origin, usable);
+}
+
+void Sink::handle_report(const Origin& origin, const PlayerReport& report) {
+  feed_.get_fetcher().announce_position(origin.node, report.release);
+  if (players_.observe_report(origin, report) && presenting_ && log_.contains(report.release)) {
+    confirmations_.confirm_adoption(
+        context_.rig.get_surface(origin.node), report.release.index,
+        std::max(report.rendered_frame, get_frame_at(context_.now)) + 1);
+  }
+}
+
+void Sink::poll() {
+  const bool was_running = clock_.is_running();
+  clock_.poll();
+  feed_.get_fetcher().poll(store_.get_release(), !log_.contains(store_.get_release()));
+  follow_log();
+  if (clock_.is_running()) {
+    if (!was_running) start_ticks();
+    close_due_ticks();
+    release_entries();
+    request_missing_records();
+    report_to_voters();
+  }
+  remind_players();
+}
+
+void Sink::start_ticks() {
+  open_tick_ = get_frame_at(context_.now) + 1;
+  // A fence rises by at most 2 per tick, so no earlier incarnation has leased a higher epoch.
+  const bool is_first_start = clock_.to_show_time(context_.now) == ShowTime();
+  switcher_.reset_fences(Epoch(is_first_start ? 0 : 2 * open_tick_.value));
+}
+
+void Sink::follow_log() {
+  timeline_.follow_log(has_current_release() ? store_.get_release().index : LogIndex());
+  confirmations_.forget_decided(timeline_.get_decided_index());
+}
+
+void Sink::close_due_ticks() {
+  while (context_.check_deadline(get_tick_deadline())) {
+    if (!presenting_ && has_current_release() && is_warm_up_over()) {
+      context_.record_event("presentation_started");
+      presenting_ = true;
+    }
+    const auto presented =
+        presenting_ ? present_tick(context_.now - get_tick_deadline()) : SurfaceSet();
+    confirmations_.close_tick(open_tick_, presented);
+    switcher_.discard_tick(open_tick_);
+    store_.store_released(log_, clock_.get_bound());
+    ++open_tick_;
+    record_request_count_ = 0;
+  }
+}
+
+bool Sink::is_warm_up_over() {
+  warm_up_start_ = std::min(warm_up_start_, context_.now);
+  const auto timeout = clock_.is_inherited() ? kRestartWarmUpTimeout : kColdWarmUpTimeout;
+  const auto delivered =
+      switcher_.find_delivered(open_tick_, timeline_.advance_to(open_tick_).get_history());
+  return context_.now - warm_up_start_ >= timeout || confirmations_.has_cue_at(open_tick_) ||
+         std::ranges::count(delivered, true) == std::ssize(context_.rig.list_nodes(Role::kPlayer));
+}
+
+SurfaceSet Sink::present_tick(Duration lateness) {
+  const auto release = store_.get_release();
+  store_.write_marker(release, open_tick_);
+  const auto previous_statuses = switcher_.get_statuses();
+  auto records = switcher_.close_tick(open_tick_, timeline_.advance_to(open_tick_).get_history(),
+                                      lateness > context_.rig.frame_rate.get_period());
+  if (switcher_.get_statuses() != previous_statuses) next_status_time_ = context_.now;
+
+  SurfaceSet presented;
+  for (const auto& record : records) {
+    if (record.verdict == Verdict::kPresented)
+      presented.insert(context_.rig.get_surface(record.player));
+  }
+  recorder_.record_tick({open_tick_, context_.now, lateness, release.index, std::move(records)});
+  return presented;
+}
+
+void Sink::request_missing_records() {
+  if (!presenting_) return;
+  const auto previous_count = record_request_count_;
+  const auto period = context_.rig.frame_rate.get_period();
+  while (
+      record_request_count_ < kRecordRequestPercentages.size() &&
+      context_.check_deadline(get_tick_deadline() -
+                              period * kRecordRequestPercentages.at(record_request_count_) / 100)) {
+    ++record_request_count_;
+  }
+  if (record_request_count_ == previous_count) return;
+  // The cutoff of the open tick has passed, so no release can change its history.
+  switcher_.request_missing_records(open_tick_, timeline_.advance_to(open_tick_).get_history());
+}
+
+void Sink::release_entries() {
+  const auto release = find_releasable_position(
+      {context_.rig, context_.incarnation, clock_.to_show_time(context_.now),
+       leader_link_.get_request(), log_, store_.get_release().index, timeline_.get_unreleased(),
+       players_, switcher_.get_dark_surfaces()});
+  if (!release) return;
+  store_.write_marker(*release, open_tick_ - 1);
+  follow_log();
+  next_reminder_time_ = context_.now;
+}
+
+void Sink::remind_players() {
+  const auto release = store_.get_release();
+  const auto requested = leader_link_.get_request().limit;
+  const auto limit = log_.contains(requested) ? std::max(requested, release) : release;
+  if (std::exchange(reminded_limit_, limit) != limit) {
+    next_reminder_time_ = std::min(next_reminder_time_, context_.now + kReminderInterval);
+  }
+  const bool is_full = context_.check_interval(next_full_reminder_time_, kFullReminderInterval);
+  if (!context_.check_deadline(next_reminder_time_) && !is_full) return;
+
+  const auto players = players_.list_lagging_players(limit, release, !is_full);
+  context_.multicast_message(players, FeedUpdate{.target = limit, .release = release});
+  next_reminder_time_ = players.empty() ? kDistantFuture : context_.now + kReminderInterval;
+  context_.wake_at(next_reminder_time_);
+}
+
+void Sink::report_to_voters() {
+  const auto& request = leader_link_.get_request();
+  const auto release = store_.get_release();
+  leader_link_.send_report(
+      {request.round, context_.incarnation, clock_.get_bound().era, presenting_, release,
+       has_current_release() ? confirmations_.get_outcome(request.decided_index, release.index)
+                             : Outcome(),
+       switcher_.get_dark_surfaces()});
+  if (context_.check_interval(next_status_time_, kStatusInterval)) {
+    context_.multicast_message(
+        context_.rig.list_nodes(Role::kVoter),
+        SinkStatus{release, std::max(request.round.term, log_.get_last_position().term),
+                   presenting_, recorder_.is_failing(), switcher_.get_statuses()});
+  }
+}
+
+ClusterStatus Sink::get_status() const {
+  const auto& request = leader_link_.get_request();
+  ClusterStatus status{.presenting = presenting_,
+                       .frame_log_failing = recorder_.is_failing(),
+                       .term = request.round.term,
+                       .last_index = log_.get_last_index(),
+                       .release_index = store_.get_release().index,
+                       .out_of_service = request.out_of_service,
+                       .surfaces = switcher_.get_statuses()};
+  if (clock_.is_running()) status.show_frame = get_frame_at(context_.now);
+  if (leader_link_.is_leader_reachable()) {
+    status.leader = request.leader;
+    status.healthy_voters = request.healthy_voters;
+  }
+  status.derive_readiness(context_.rig, true);
+  return status;
+}
+
+bool Sink::has_current_release() const {
+  return store_.get_marked_tick() && log_.contains(store_.get_release());
+}
+
+ShowFrame Sink::get_frame_at(LocalTime time) const {
+  return context_.rig.frame_rate.get_frame_at(clock_.to_show_time(time));
+}
+
+LocalTime Sink::get_tick_deadline() const {
+  return clock_.to_local_time(context_.rig.frame_rate.get_frame_start(open_tick_));
+}
+
+}  // namespace cuelock

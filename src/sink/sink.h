@@ -1,0 +1,72 @@
+#pragma once
+
+#include "clock/reference_clock.h"
+#include "feed/feed_follower.h"
+#include "sink/confirmation_tracker.h"
+#include "sink/leader_link.h"
+#include "sink/player_table.h"
+#include "sink/sink_store.h"
+#include "sink/switcher.h"
+#include "timeline/timeline.h"
+
+namespace cuelock {
+
+/// Stands for the video router: it keeps the show clock, releases cues and presents one record per
+/// surface and tick.
+///
+/// After a start it needs, in this order, the time, a release that it can trust together with the
+/// entries up to it, and a short warm-up in which the players learn the new fences.
+class Sink final : public Node {
+ public:
+  Sink(NodeContext& context, Disk& disk, TickRecorder& recorder);
+
+  void receive_message(const Origin& origin, const Message& message) override;
+  void poll() override;
+
+  [[nodiscard]] ClusterStatus get_status() const;
+
+ private:
+  void handle_record(const Origin& origin, const FrameRecord& record);
+  void handle_report(const Origin& origin, const PlayerReport& report);
+
+  void start_ticks();
+  void follow_log();
+  void close_due_ticks();
+  [[nodiscard]] bool is_warm_up_over();
+  /// Returns the surfaces that were not blank.
+  SurfaceSet present_tick(Duration lateness);
+  void request_missing_records();
+  void release_entries();
+  void remind_players();
+  void report_to_voters();
+
+  /// True if the release is exact and the log has it.
+  [[nodiscard]] bool has_current_release() const;
+  [[nodiscard]] ShowFrame get_frame_at(LocalTime time) const;
+  [[nodiscard]] LocalTime get_tick_deadline() const;
+
+  NodeContext& context_;
+  TickRecorder& recorder_;
+  SinkStore store_;
+  ReferenceClock clock_;
+  FeedFollower feed_;
+  const Log& log_;
+  ConfirmationTracker confirmations_;
+  Timeline timeline_;
+  Switcher switcher_;
+  PlayerTable players_;
+  LeaderLink leader_link_;
+
+  /// The next tick to close. It advances whenever the clock runs, also before presentation starts.
+  ShowFrame open_tick_;
+  std::size_t record_request_count_ = 0;
+  bool presenting_ = false;
+  LocalTime warm_up_start_ = kDistantFuture;
+
+  LogPosition reminded_limit_;
+  LocalTime next_reminder_time_ = kDistantPast;
+  LocalTime next_full_reminder_time_ = kDistantPast;
+  LocalTime next_status_time_ = kDistantPast;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "storage/write_ahead_log.h"
+
+namespace cuelock {
+
+/// The sink's release, with its marker and its background copy of the released entries. Nothing
+/// waits for the disk, and a failed disk only stops the copy.
+class SinkStore {
+ public:
+  SinkStore(NodeContext& context, Disk& disk);
+
+  /// With a marker this is the highest release of any incarnation; otherwise a lower bound.
+  [[nodiscard]] LogPosition get_release() const { return release_; }
+  /// The tick in the marker. No incarnation has closed a later one.
+  [[nodiscard]] std::optional<ShowFrame> get_marked_tick() const { return marked_tick_; }
+  [[nodiscard]] const Log& get_stored_log() const { return file_.get_log(); }
+  [[nodiscard]] ClockBound get_clock_bound() const { return file_.get_hard_state().clock_bound; }
+
+  /// Must precede any use or announcement of `release`, and the presentation of `tick`.
+  void write_marker(LogPosition release, ShowFrame tick);
+  /// Starts storing the released part of `log`, unless a write is in progress.
+  void store_released(const Log& log, const ClockBound& clock_bound);
+
+ private:
+  Disk& disk_;
+  /// Each record ends at a release, so the last stored entry is always one.
+  WriteAheadLog file_;
+  LogPosition release_;
+  std::optional<ShowFrame> marked_tick_;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,162 @@
+#include "sink/switcher.h"
+
+#include <algorithm>
+
+namespace cuelock {
+namespace {
+
+constexpr Duration kDarkDelay = 100ms;
+/// A record further ahead comes from a wrong clock and is a mismatch.
+constexpr std::int64_t kMaxEarlyFrames = 2;
+constexpr int kMaxRecordsPerTick = 8;
+
+}  // namespace
+
+Switcher::Switcher(NodeContext& context)
+    : context_(context),
+      intakes_(context.rig.get_node_count()),
+      fences_(context.rig.surfaces.size()),
+      statuses_(fences_.size()),
+      blank_counts_(fences_.size()) {}
+
+void Switcher::reset_fences(Epoch epoch) {
+  std::ranges::fill(fences_, Fence{.epoch = epoch});
+  std::ranges::fill(statuses_, SurfaceStatus{.epoch = epoch});
+}
+
+bool Switcher::receive_record(const Origin& origin, const FrameRecord& record,
+                              ShowFrame open_tick) {
+  auto& intake = intakes_.at(origin.node.value);
+  const bool is_retransmission =
+      intake.incarnation == origin.incarnation && intake.last_record == record;
+  intake = {origin.incarnation, record, open_tick,
+            intake.tick == open_tick ? intake.record_count + 1 : 1};
+  if (intake.record_count > kMaxRecordsPerTick) return false;
+
+  const JudgedRecord received{origin.node, origin.incarnation, record};
+  const bool on_time =
+      record.show_frame >= open_tick && record.show_frame <= open_tick + kMaxEarlyFrames;
+  if (!is_retransmission) received_[on_time ? record.show_frame : open_tick].push_back(received);
+  if (has_valid_epoch(received)) return on_time;
+  send_tally(origin.node);
+  return false;
+}
+
+bool Switcher::has_valid_epoch(const JudgedRecord& received) const {
+  const auto& fence = fences_[context_.rig.get_surface(received.player).value];
+  return received.record.epoch ==
+         fence.get_valid_epoch(context_.rig.get_slot(received.player), received.incarnation);
+}
+
+Verdict Switcher::judge_record(const JudgedRecord& received, ShowFrame tick,
+                               const CueHistory& expected) const {
+  const auto& record = received.record;
+  if (record.epoch < fences_[context_.rig.get_surface(received.player).value].epoch) {
+    return Verdict::kStaleEpoch;
+  }
+  if (!has_valid_epoch(received)) return Verdict::kNoLease;
+  if (record.show_frame < tick) return Verdict::kLate;
+  return record.show_frame == tick && expected.matches(record) ? Verdict::kStandby
+                                                               : Verdict::kMismatch;
+}
+
+void Switcher::send_tally(NodeId player) {
+  context_.send_message(player, Tally{fences_[context_.rig.get_surface(player).value]});
+}
+
+std::vector<bool> Switcher::find_delivered(ShowFrame tick, const CueHistory& expected) const {
+  std::vector<bool> delivered(intakes_.size());
+  if (const auto found = received_.find(tick); found != received_.end()) {
+    for (const auto& received : found->second) {
+      if (judge_record(received, tick, expected) == Verdict::kStandby)
+        delivered[received.player.value] = true;
+    }
+  }
+  return delivered;
+}
+
+void Switcher::request_missing_records(ShowFrame tick, const CueHistory& expected) {
+  const auto delivered = find_delivered(tick, expected);
+  std::vector<NodeId> players;
+  for (SurfaceId surface; surface.value < statuses_.size(); ++surface) {
+    const auto& status = statuses_[surface.value];
+    if (status.dark || (status.on_air && delivered[status.on_air->value])) continue;
+    for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
+      const auto player = context_.rig.get_player(surface, slot);
+      if (!delivered[player.value]) players.push_back(player);
+    }
+  }
+  context_.multicast_message(players, RecordRequest{tick});
+}
+
+std::vector<JudgedRecord> Switcher::close_tick(ShowFrame tick, const CueHistory& expected,
+                                               bool late) {
+  auto records = std::move(received_[tick]);
+  discard_tick(tick);
+  const auto get_surface = [&](const JudgedRecord& row) {
+    return context_.rig.get_surface(row.player);
+  };
+  std::ranges::stable_sort(records, {}, get_surface);
+  for (auto& record : records) record.verdict = judge_record(record, tick, expected);
+  for (SurfaceId surface; surface.value < statuses_.size(); ++surface) {
+    select_record(surface, tick, std::ranges::equal_range(records, surface, {}, get_surface));
+    update_darkness(surface, late);
+  }
+  // A record for the next tick may have arrived before a takeover invalidated its epoch.
+  for (const auto& early : received_[tick + 1]) {
+    if (statuses_[get_surface(early).value].takeover_frame == tick && !has_valid_epoch(early)) {
+      send_tally(early.player);
+    }
+  }
+  return records;
+}
+
+void Switcher::select_record(SurfaceId surface, ShowFrame tick, std::span<JudgedRecord> records) {
+  // The holder's epoch is below every other valid one, so the lowest epoch wins.
+  JudgedRecord* selected = nullptr;
+  for (auto& candidate : records) {
+    if (candidate.verdict == Verdict::kStandby &&
+        (selected == nullptr || candidate.record.epoch < selected->record.epoch)) {
+      selected = &candidate;
+    }
+  }
+  auto& status = statuses_[surface.value];
+  status.on_air = status.standby = std::nullopt;
+  status.content_differs = false;
+  if (selected == nullptr) return;
+
+  auto& fence = fences_[surface.value];
+  if (selected->record.epoch > fence.epoch) {
+    if (fence.holder != Incarnation()) context_.record_event("takeover");
+    fence = {selected->record.epoch, selected->incarnation};
+    status.epoch = fence.epoch;
+    status.takeover_frame = tick;
+  }
+  selected->verdict = Verdict::kPresented;
+  status.on_air = selected->player;
+  for (auto& other : records) {
+    if (other.verdict != Verdict::kStandby) continue;
+    // A second process in the same slot offered the epoch that was just leased.
+    if (other.record.epoch == fence.epoch && other.incarnation != fence.holder) {
+      other.verdict = Verdict::kNoLease;
+    }
+    if (other.player != selected->player) status.standby = other.player;
+    if (other.record.content_hash != selected->record.content_hash) status.content_differs = true;
+  }
+}
+
+void Switcher::update_darkness(SurfaceId surface, bool late) {
+  auto& status = statuses_[surface.value];
+  auto& blank_count = blank_counts_[surface.value];
+  if (status.on_air) {
+    blank_count = 0;
+    status.dark = false;
+    dark_surfaces_.erase(surface);
+  } else if (!late && ++blank_count == context_.rig.frame_rate.count_frames(kDarkDelay)) {
+    context_.record_event("surface_dark");
+    status.dark = true;
+    dark_surfaces_.insert(surface);
+  }
+}
+
+}  // namespace cuelock

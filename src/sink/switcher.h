@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "model/node.h"
+#include "timeline/cue_schedule.h"
+
+namespace cuelock {
+
+/// Fences the players of each surface and selects one record per tick.
+///
+/// A lease lasts as long as its holder delivers a good record for every tick, or no other process
+/// does. The standby's record is already here when the holder's is found missing, so a takeover
+/// costs no tick and needs no message.
+class Switcher {
+ public:
+  explicit Switcher(NodeContext& context);
+
+  /// Sets every fence to `epoch`, with no holder.
+  void reset_fences(Epoch epoch);
+  /// `open_tick` is the first tick that had not started when the record arrived. Returns whether
+  /// the record is on time and has a valid epoch.
+  bool receive_record(const Origin& origin, const FrameRecord& record, ShowFrame open_tick);
+
+  /// The players with a good record for `tick` so far, indexed by NodeId.
+  [[nodiscard]] std::vector<bool> find_delivered(ShowFrame tick, const CueHistory& expected) const;
+  /// Asks again on every surface whose on-air player has no good record for `tick` yet.
+  void request_missing_records(ShowFrame tick, const CueHistory& expected);
+  /// A blank tick that the sink closes `late` does not count towards darkness.
+  [[nodiscard]] std::vector<JudgedRecord> close_tick(ShowFrame tick, const CueHistory& expected,
+                                                     bool late);
+  /// Drops the records of a tick that is not presented.
+  void discard_tick(ShowFrame tick) { received_.erase(tick); }
+
+  [[nodiscard]] const std::vector<SurfaceStatus>& get_statuses() const { return statuses_; }
+  [[nodiscard]] const SurfaceSet& get_dark_surfaces() const { return dark_surfaces_; }
+
+ private:
+  /// Drops retransmissions and bounds the records that one player can add to a tick.
+  struct Intake {
+    Incarnation incarnation;
+    FrameRecord last_record;
+    ShowFrame tick;
+    int record_count = 0;
+  };
+
+  [[nodiscard]] bool has_valid_epoch(const JudgedRecord& received) const;
+  [[nodiscard]] Verdict judge_record(const JudgedRecord& received, ShowFrame tick,
+                                     const CueHistory& expected) const;
+  void send_tally(NodeId player);
+  /// `records` are those of `surface`, with every good one marked kStandby.
+  void select_record(SurfaceId surface, ShowFrame tick, std::span<JudgedRecord> records);
+  void update_darkness(SurfaceId surface, bool late);
+
+  NodeContext& context_;
+  std::map<ShowFrame, std::vector<JudgedRecord>> received_;
+  std::vector<Intake> intakes_;  ///< Indexed by NodeId; the next three by SurfaceId.
+  std::vector<Fence> fences_;
+  std::vector<SurfaceStatus> statuses_;
+  std::vector<std::int64_t> blank_counts_;
+  SurfaceSet dark_surfaces_;
+};
+
+}  // namespace cuelock

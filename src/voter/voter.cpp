@@ -1,0 +1,177 @@
+#include "voter/voter.h"
+
+#include "base/overloaded.h"
+
+namespace cuelock {
+namespace {
+
+constexpr Duration kSinkStatusTimeout = 350ms;
+constexpr Duration kForcedRecoveryWindow = 5s;
+
+}  // namespace
+
+Voter::Voter(NodeContext& context, Disk& disk)
+    : context_(context),
+      disk_(disk),
+      store_(context, disk),
+      log_(store_.get_log()),
+      raft_(context, store_),
+      clock_(context, store_.get_hard_state().clock_bound),
+      ledger_(context, log_),
+      gateway_(context, ledger_.get_state()),
+      publisher_(context, log_),
+      sink_fetcher_(context, log_, {context.rig.get_sink()}) {
+  sink_status_.surfaces.resize(context.rig.surfaces.size());
+}
+
+void Voter::receive_message(const Origin& origin, const Message& message) {
+  std::visit(Overloaded{
+                 [&](const ForwardedRequests& batch) {
+                   if (!sequencer_) return;
+                   for (const auto& received : batch.requests) sequencer_->submit_request(received);
+                 },
+                 [&](const ReleaseRequest& request) {
+                   context_.send_message(context_.rig.get_sink(), request);
+                 },
+                 [&](const ReleaseReport& report) { handle_release_report(origin, report); },
+                 [&](const SinkStatus& status) { handle_sink_status(status); },
+                 [&](const FeedUpdate& update) { adopt_released_entries(update); },
+                 [&](const FetchRequest& request) {
+                   serve_fetch(context_, origin.node, request, log_, release_);
+                 },
+                 [&](const ClockProbe& probe) { clock_.answer_probe(origin, probe); },
+                 [&](const ClockReply& reply) { clock_.receive_reply(origin, reply); },
+                 [&](const auto&) {
+                   raft_.receive_message(origin, message);
+                   drop_stale_sequencer();
+                 },
+             },
+             message);
+}
+
+void Voter::handle_release_report(const Origin& origin, const ReleaseReport& report) {
+  release_ = std::max(release_, report.release);
+  raft_.observe_term(report.round.term);
+  if (raft_.is_leader() && report.round.term == store_.get_term() &&
+      !log_.contains(report.release)) {
+    // The sink released entries of an older generation after this voter won a forced election.
+    context_.record_event("leader_lacks_release");
+    raft_.step_down();
+  }
+  drop_stale_sequencer();
+  const auto leader = raft_.get_leader();
+  if (sequencer_) {
+    sequencer_->receive_report(origin.node, report);
+  } else if (leader && origin.node == context_.rig.get_sink()) {
+    context_.send_message(*leader, report);
+  }
+}
+
+void Voter::handle_sink_status(const SinkStatus& status) {
+  sink_status_ = status;
+  sink_status_time_ = context_.now;
+  release_ = std::max(release_, status.release);
+  if (sequencer_) sequencer_->log_takeovers(status);
+}
+
+void Voter::adopt_released_entries(const FeedUpdate& update) {
+  if (raft_.get_leader() || !lacks_released_entries()) return;
+  const auto previous_last = log_.get_last_position();
+  auto slice = update.slice;
+  const auto released_count = update.release.index - slice.previous.index;
+  slice.entries.resize(std::clamp<std::int64_t>(released_count, 0, std::ssize(slice.entries)));
+  raft_.adopt_released_slice(slice);
+  sink_fetcher_.observe_update(context_.rig.get_sink(), update,
+                               log_.get_last_position() != previous_last);
+}
+
+void Voter::poll() {
+  clock_.poll();
+  store_.get_hard_state().clock_bound = clock_.get_bound();
+
+  RecoveryPermission permission{.forced = context_.now < forced_until_};
+  if (is_sink_reachable()) permission.sink_term = sink_status_.term;
+  raft_.poll(!lacks_released_entries(), permission);
+  if (!raft_.get_leader() && lacks_released_entries()) {
+    sink_fetcher_.poll(log_.get_position(raft_.get_commit_index()), true);
+  }
+  release_ = std::max(release_, raft_.get_notice().release);
+  ledger_.follow_log();
+
+  drop_stale_sequencer();
+  if (raft_.is_leader() && !sequencer_) {
+    sequencer_.emplace(context_, store_, ledger_, clock_,
+                       log_.contains(release_) ? release_.index : LogIndex());
+  }
+  poll_gateway();
+  if (sequencer_) sequencer_->poll(raft_.get_commit_index(), raft_.get_healthy_voters());
+
+  raft_.flush({release_, sequencer_ && sequencer_->is_accepting()});
+  publisher_.publish_entries(raft_.get_healthy_voters(), raft_.is_leader(),
+                             raft_.get_commit_index(), release_);
+}
+
+void Voter::drop_stale_sequencer() {
+  if (!raft_.is_leader()) sequencer_.reset();
+}
+
+void Voter::poll_gateway() {
+  auto requests =
+      gateway_.poll({store_.get_term(), raft_.get_commit_index(), get_unavailability()});
+  if (sequencer_) {
+    for (const auto& received : requests) sequencer_->submit_request(received);
+  } else if (const auto leader = raft_.get_leader()) {
+    forward_requests(context_, *leader, std::move(requests));
+  }
+}
+
+void Voter::submit_request(AttemptId attempt, Request request, LocalTime arrival) {
+  gateway_.submit_request(attempt, std::move(request), arrival, clock_.get_frame_at(arrival));
+}
+
+void Voter::force_recovery() {
+  forced_until_ = context_.now + kForcedRecoveryWindow;
+}
+
+bool Voter::is_sink_reachable() const {
+  return context_.now - sink_status_time_ < kSinkStatusTimeout;
+}
+
+bool Voter::lacks_released_entries() const {
+  return is_sink_reachable() && !log_.contains(sink_status_.release);
+}
+
+RefusalReason Voter::get_unavailability() const {
+  if (store_.get_standing() != Standing::kAdmitted) return RefusalReason::kRecovering;
+  if (!raft_.get_leader()) return RefusalReason::kNoQuorum;
+  const bool accepting = sequencer_ ? sequencer_->is_accepting() : raft_.get_notice().accepting;
+  if (!accepting || clock_.get_estimate() == nullptr) return RefusalReason::kSinkUnavailable;
+  return RefusalReason::kNone;
+}
+
+ClusterStatus Voter::get_status() const {
+  ClusterStatus status{.presenting = is_sink_reachable() && sink_status_.presenting,
+                       .frame_log_failing = sink_status_.frame_log_failing,
+                       .leader = raft_.get_leader(),
+                       .standing = store_.get_standing(),
+                       .term = store_.get_term(),
+                       .last_index = log_.get_last_index(),
+                       .release_index = release_.index,
+                       .show_frame = clock_.get_frame_at(context_.now),
+                       .out_of_service = ledger_.get_state().out_of_service,
+                       .surfaces = sink_status_.surfaces};
+  if (status.leader) status.healthy_voters = raft_.get_healthy_voters();
+  if (const auto* estimate = clock_.get_estimate())
+    status.clock_error = estimate->get_error(context_.now);
+  if (!status.presenting) {
+    for (auto& surface : status.surfaces) surface.on_air = surface.standby = std::nullopt;
+  }
+  status.derive_readiness(context_.rig, get_unavailability() == RefusalReason::kNone);
+  return status;
+}
+
+bool Voter::has_failed() const {
+  return disk_.get_write_state() == Disk::WriteState::kFailed;
+}
+
+}  // namespace cuelock
