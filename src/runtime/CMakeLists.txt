@@ -1,2 +1,2 @@
 cuelock_add_component(runtime
-  DEPENDS cuelock_config cuelock_model cuelock_system spdlog::spdlog)
+  DEPENDS cuelock_config cuelock_model cuelock_storage cuelock_system spdlog::spdlog)

@@ -59,7 +59,7 @@ class FrameLogDecoder {
   /// The offsets in the input of `buffer_` and of the next unread byte.
   std::uint64_t buffer_offset_ = 0;
   std::uint64_t offset_ = 0;
-  bool header_rejected_ = false;
+  bool finished_ = false;
   FrameLogContext context_;
 };
 
