@@ -5,6 +5,7 @@ cuelock_add_component(cli DEPENDS
   # Operation
 
   # Audit
+  cuelock_verify
 
   # Rehearsal
 

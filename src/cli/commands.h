@@ -14,5 +14,7 @@ void add_nodes_command(CLI::App& program);
 // Operation
 
 // Audit
+void add_verify_command(CLI::App& program);
+void add_export_command(CLI::App& program);
 
 }  // namespace cuelock

@@ -21,6 +21,8 @@ ExitStatus run_program(int argument_count, char** arguments) {
   // Operation
 
   // Audit
+  add_verify_command(program);
+  add_export_command(program);
 
   try {
     program.parse(argument_count, arguments);

@@ -1,18 +1,17 @@
 #pragma once
 
-// Reads and verifies what a stopped cluster left on its disks.
+// Verifies what a stopped cluster left on its disks.
 
 #include <filesystem>
 #include <functional>
 #include <optional>
 
 #include "base/result.h"
+#include "config/cluster_config.h"
 #include "verify/evidence.h"
 #include "verify/report.h"
 
 namespace cuelock {
-
-struct ClusterConfig;
 
 struct VerifyOptions {
   /// The defaults are kHistoryFileName and kStallsFileName in the cluster directory, if present.
@@ -25,7 +24,5 @@ struct VerifyOptions {
 /// Fails if an input cannot be read. A damaged frame log is a violation in the report.
 [[nodiscard]] Result<VerificationReport> verify_recording(const ClusterConfig& config,
                                                           const VerifyOptions& options = {});
-
-[[nodiscard]] Result<ClusterLogs> read_cluster_logs(const ClusterConfig& config);
 
 }  // namespace cuelock

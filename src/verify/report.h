@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/core.h>
+
 #include <array>
 #include <cstdint>
 #include <map>
@@ -159,7 +161,16 @@ struct VerificationReport {
   /// Findings that break no promise, such as a surface that was never presented.
   std::vector<std::string> warnings;
 
-  void add_violation(Check check, std::string example);
+  template <typename... Arguments>
+  void add_violation(Check check, fmt::format_string<Arguments...> format,
+                     Arguments&&... arguments) {
+    auto& [count, examples] = violations[check];
+    ++count;
+    if (examples.size() < kMaxViolationExamples) {
+      examples.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+    }
+  }
+
   /// True without violations and, if `strict`, without defective ticks outside host stalls.
   [[nodiscard]] bool has_passed(bool strict = false) const;
   [[nodiscard]] std::array<PromiseResult, kPromiseCount> judge_promises() const;

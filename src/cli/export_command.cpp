@@ -1,0 +1,45 @@
+#include <iostream>
+#include <memory>
+
+#include "cli/commands.h"
+#include "verify/export.h"
+
+namespace cuelock {
+namespace {
+
+using ExportFunction = Result<DamageList> (*)(const ClusterConfig&, std::ostream&);
+
+Result<ExitStatus> run_export(const std::filesystem::path& directory, ExportFunction write_export) {
+  const auto config = load_cluster_config(directory);
+  if (!config) return tl::unexpected(config.error());
+  auto errors = write_export(*config, std::cout);
+  if (!errors) return tl::unexpected(errors.error());
+  if (!std::cout.flush()) errors->emplace_back("cannot write the export to standard output");
+  for (const std::string& message : *errors) print_error(message);
+  return errors->empty() ? ExitStatus::kSuccess : ExitStatus::kFailure;
+}
+
+void add_export_subcommand(CLI::App& parent, const std::string& name,
+                           const std::string& description, ExportFunction write_export) {
+  auto directory = std::make_shared<std::filesystem::path>();
+  CLI::App& command = add_command(parent, name, description, [directory, write_export] {
+    return run_export(*directory, write_export);
+  });
+  add_directory_argument(command, *directory);
+}
+
+}  // namespace
+
+void add_export_command(CLI::App& program) {
+  CLI::App& command =
+      *program.add_subcommand("export", "Print the cues or frames of a recorded show");
+  command.require_subcommand(1);
+  command.footer("If a file is damaged, it prints what is readable and exits with status 1.");
+  add_export_subcommand(command, "cues",
+                        "Print the cues that were released and not cancelled, as JSON Lines",
+                        export_cues);
+  add_export_subcommand(command, "frames", "Print every frame record and blank tick, as CSV",
+                        export_frames);
+}
+
+}  // namespace cuelock

@@ -1,0 +1,71 @@
+#include "verify/cluster_files.h"
+
+#include <fstream>
+
+#include "runtime/frame_log_writer.h"
+#include "storage/log_format.h"
+#include "system/files.h"
+#include "system/system_call.h"
+
+namespace cuelock {
+namespace {
+
+Result<Log> read_node_log(const NodeConfig& node, DamageList& damage) {
+  const auto path = node.data_directory / kLogFileName;
+  if (!std::filesystem::exists(path)) return Log();
+  const auto bytes = read_file(path);
+  if (!bytes) return tl::unexpected(bytes.error());
+  auto stored = parse_log_file(*bytes);
+  if (!stored) return make_error("{}: {}", path.string(), stored.error().message);
+  if (stored->damaged) {
+    damage.push_back(
+        fmt::format("{}: the record at byte {} is damaged", path.string(), stored->tail.offset));
+  }
+  return std::move(stored->log);
+}
+
+Result<> read_frame_log(const std::filesystem::path& path, const TickHandler& handle_tick,
+                        DamageList& damage) {
+  std::ifstream input(path, std::ios::binary);
+  if (!input) return make_error("cannot read {}: {}", path.string(), describe_errno());
+  FrameLogDecoder decoder(input);
+  std::optional<ShowFrame> last_tick;
+  for (bool after_damage = false;;) {
+    auto result = decoder.read_tick();
+    if (!result) {
+      damage.push_back(fmt::format("{}: {}", path.string(), result.error().message));
+      after_damage = true;
+      continue;
+    }
+    std::optional<RecordedTick>& recorded = *result;
+    if (!recorded) return {};
+    if (std::exchange(after_damage, false) && last_tick) {
+      recorded->dropped_count = std::max<std::int64_t>(recorded->tick.tick - *last_tick - 1, 0);
+    }
+    handle_tick(*recorded, !last_tick);
+    last_tick = recorded->tick.tick;
+  }
+}
+
+}  // namespace
+
+Result<ClusterLogs> read_cluster_logs(const ClusterConfig& config, DamageList& damage) {
+  ClusterLogs logs;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == Role::kPlayer) continue;
+    auto log = read_node_log(node, damage);
+    if (!log) return tl::unexpected(log.error());
+    (node.role == Role::kSink ? logs.sink : logs.voters.emplace_back()) = std::move(*log);
+  }
+  return logs;
+}
+
+Result<> read_frame_logs(const ClusterConfig& config, const TickHandler& handle_tick,
+                         DamageList& damage) {
+  for (const auto& path : list_frame_logs(config.get_node(config.rig.get_sink()).data_directory)) {
+    if (auto result = read_frame_log(path, handle_tick, damage); !result) return result;
+  }
+  return {};
+}
+
+}  // namespace cuelock

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "model/log.h"
+#include "model/operation.h"
+#include "verify/report.h"
+
+namespace cuelock::verify {
+
+/// A request's entry, as changed by the entries after it.
+struct LoggedRequest {
+  LogPosition position;
+  StampedRequest stamped;
+  bool refused = false;
+  /// An Outcome decided it and named no unconfirmed surface.
+  bool acknowledged = false;
+  /// The cancels that target it, whether or not they ran.
+  std::vector<LogIndex> cancels;
+
+  template <typename CommandType>
+  [[nodiscard]] bool has_command() const {
+    return std::holds_alternative<CommandType>(stamped.request.command);
+  }
+};
+
+/// For example: request "foh-17" at index 812.
+[[nodiscard]] std::string describe_request(const LoggedRequest& logged);
+
+struct ReleaseStep {
+  /// The newly released cues and cancels that are not refused.
+  std::vector<const LoggedRequest*> requests;
+  /// An entry that had already been released was moved or refused.
+  bool revoked = false;
+};
+
+/// The verifier's own reading of model/operation.h.
+class LogInterpreter {
+ public:
+  /// `log` and `report` must outlive the interpreter.
+  LogInterpreter(const Log& log, VerificationReport& report) : log_(log), report_(report) {}
+
+  /// Applies and releases the entries up to `index`. A release never decreases.
+  ReleaseStep release_entries(LogIndex index);
+  /// Lets the next release revoke earlier ones that no entry of the log mentions.
+  void permit_revocation() { revocable_index_ = release_index_; }
+  /// Applies the rest of the log without releasing it. Call it after the last release.
+  void apply_unreleased_entries() { apply_entries(log_.get_last_index()); }
+
+  [[nodiscard]] LogIndex get_release_index() const { return release_index_; }
+  [[nodiscard]] const std::map<LogIndex, LoggedRequest>& get_requests() const { return requests_; }
+  [[nodiscard]] const LoggedRequest* find_request(LogIndex index) const;
+
+  /// True for a released request that is not refused. A service change needs no release.
+  [[nodiscard]] bool has_run(const LoggedRequest& logged) const;
+  [[nodiscard]] bool is_cancelled(const LoggedRequest& logged) const;
+  /// True for the cues that determine frames: those that have run and are not cancelled.
+  [[nodiscard]] bool is_executable(const LoggedRequest& logged) const;
+
+ private:
+  void apply_entries(LogIndex last_index);
+  void add_request(StampedRequest stamped, bool refused);
+  void apply_reschedule(const Reschedule& reschedule);
+  void apply_outcome(const Outcome& outcome);
+  void check_revocation(const LoggedRequest& changed);
+
+  const Log& log_;
+  VerificationReport& report_;
+  std::map<LogIndex, LoggedRequest> requests_;
+  LogIndex applied_index_;
+  LogIndex release_index_;
+  /// The highest release that an applied Outcome or Reschedule mentions.
+  LogIndex logged_release_index_;
+  LogIndex decided_index_;
+  LogIndex revocable_index_;
+  bool revoked_ = false;
+};
+
+}  // namespace cuelock::verify

@@ -1,0 +1,77 @@
+#include "verify/recording.h"
+
+#include "runtime/frame_log_writer.h"
+#include "verify/cluster_files.h"
+#include "verify/evidence_files.h"
+#include "verify/media_digests.h"
+#include "verify/verifier.h"
+
+namespace cuelock {
+namespace {
+
+std::uintmax_t count_frame_log_bytes(const ClusterConfig& config) {
+  std::uintmax_t byte_count = 0;
+  for (const auto& path : list_frame_logs(config.get_node(config.rig.get_sink()).data_directory)) {
+    byte_count += std::filesystem::file_size(path);
+  }
+  return byte_count;
+}
+
+Result<Evidence> read_evidence(const ClusterConfig& config, const VerifyOptions& options,
+                               DamageList& log_damage) {
+  auto logs = read_cluster_logs(config, log_damage);
+  if (!logs) return tl::unexpected(logs.error());
+  Evidence evidence{config.rig, std::move(*logs)};
+
+  const auto history_path = options.history_file.value_or(config.directory / kHistoryFileName);
+  if (options.history_file || std::filesystem::exists(history_path)) {
+    auto history = read_history_file(history_path, config.rig);
+    if (!history) return tl::unexpected(history.error());
+    evidence.history = std::move(*history);
+  }
+  const auto stalls_path = options.stalls_file.value_or(config.directory / kStallsFileName);
+  if (options.stalls_file || std::filesystem::exists(stalls_path)) {
+    auto stalls = read_stalls_file(stalls_path);
+    if (!stalls) return tl::unexpected(stalls.error());
+    evidence.stalls = std::move(*stalls);
+  }
+  return evidence;
+}
+
+}  // namespace
+
+Result<VerificationReport> verify_recording(const ClusterConfig& config,
+                                            const VerifyOptions& options) {
+  const auto initial_byte_count = count_frame_log_bytes(config);
+  DamageList log_damage;
+  auto evidence = read_evidence(config, options, log_damage);
+  if (!evidence) return tl::unexpected(evidence.error());
+  verify::MediaDigests digests(config);
+  evidence->get_media_digest = [&](MediaPosition position) { return digests.get_digest(position); };
+
+  Verifier verifier(std::move(*evidence));
+  const auto handle_tick = [&](const RecordedTick& recorded, bool first_of_sink_run) {
+    if (first_of_sink_run) verifier.begin_sink_run();
+    verifier.check_tick(recorded.tick, recorded.dropped_count);
+    if (options.observe_tick) options.observe_tick(recorded.tick);
+  };
+  DamageList frame_damage;
+  if (const auto result = read_frame_logs(config, handle_tick, frame_damage); !result) {
+    return tl::unexpected(result.error());
+  }
+  if (const auto& error = digests.get_error()) return tl::unexpected(*error);
+  if (count_frame_log_bytes(config) != initial_byte_count) {
+    return make_error("the sink of {} is still recording; stop the cluster first",
+                      config.directory.string());
+  }
+
+  VerificationReport report = verifier.finish_report();
+  for (const auto& message : frame_damage) {
+    report.add_violation(Check::kDamagedRecording, "{}", message);
+  }
+  // A damaged cue log breaks a promise only if the other logs are no majority.
+  report.warnings.insert(report.warnings.begin(), log_damage.begin(), log_damage.end());
+  return report;
+}
+
+}  // namespace cuelock

@@ -1,0 +1,41 @@
+#include "verify/verifier.h"
+
+#include "verify/history_checks.h"
+#include "verify/log_checks.h"
+#include "verify/tick_checker.h"
+
+namespace cuelock {
+
+struct Verifier::State {
+  explicit State(Evidence initial_evidence) : evidence(std::move(initial_evidence)) {}
+
+  Evidence evidence;
+  VerificationReport report;
+  verify::LogInterpreter interpreter{verify::select_authoritative_log(evidence.logs), report};
+  verify::TickChecker tick_checker{evidence, interpreter, report};
+};
+
+Verifier::Verifier(Evidence evidence) : state_(std::make_unique<State>(std::move(evidence))) {}
+
+Verifier::~Verifier() = default;
+
+void Verifier::begin_sink_run(SinkMarker marker) {
+  if (marker == SinkMarker::kPossiblyLost) state_->interpreter.permit_revocation();
+  state_->tick_checker.begin_sink_run();
+}
+
+void Verifier::check_tick(const ClosedTick& tick, std::int64_t dropped_count) {
+  state_->tick_checker.check_tick(tick, dropped_count);
+}
+
+VerificationReport Verifier::finish_report() {
+  auto& [evidence, report, interpreter, tick_checker] = *state_;
+  tick_checker.finish_recording(verify::find_stored_release(evidence.logs));
+  verify::check_log_agreement(evidence, report);
+  const LogIndex majority_index = verify::find_majority_index(evidence.logs);
+  verify::check_logged_requests(evidence.rig, interpreter, majority_index, report);
+  verify::check_history(evidence.history, interpreter, majority_index, report);
+  return std::move(report);
+}
+
+}  // namespace cuelock

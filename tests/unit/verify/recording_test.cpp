@@ -1,0 +1,183 @@
+#include "verify/recording.h"
+
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+#include "base/hash.h"
+#include "config/initialize_cluster.h"
+#include "control/json_reader.h"
+#include "runtime/frame_log_writer.h"
+#include "storage/log_format.h"
+#include "system/files.h"
+#include "system/temporary_directory.h"
+#include "verify/evidence_files.h"
+#include "verify/export.h"
+#include "verify/sample_show.h"
+
+namespace cuelock {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Key;
+
+class RecordedShow : public testing::Test {
+ protected:
+  [[nodiscard]] std::filesystem::path get_media_path(NodeId player) const {
+    return get_asset_path(config.get_node(player).media_directory, config.rig.assets.at(1));
+  }
+
+  [[nodiscard]] std::filesystem::path get_sink_directory() const {
+    return config.get_node(config.rig.get_sink()).data_directory;
+  }
+
+  [[nodiscard]] MediaDigestFunction make_digest_function() const {
+    return [bytes = read_file(get_media_path(NodeId(4))).value()](MediaPosition position) {
+      return hash_bytes(std::string_view(bytes).substr(4096 * position.frame, 4096));
+    };
+  }
+
+  void write_recording() {
+    const Log log = SampleShow::make_log(show.operations);
+    for (const NodeId voter : config.rig.list_nodes(Role::kVoter)) {
+      const std::string initial_bytes = make_initial_log_file();
+      StoredLog stored = parse_log_file(initial_bytes).value();
+      const LogRecord record{stored.hard_state, log.copy_slice(LogIndex(), log.get_last_index())};
+      write_file(config.get_node(voter).data_directory / kLogFileName,
+                 initial_bytes + encode_log_blocks(record, stored.tail));
+    }
+    std::unique_ptr<FrameLogWriter> writer;
+    for (const auto& [number, tick] : show.ticks) {
+      if (show.sink_runs.contains(number)) {
+        writer = std::make_unique<FrameLogWriter>(get_sink_directory());
+      }
+      writer->record_tick(tick);
+    }
+  }
+
+  /// Replaces the file, so that hard links to it keep their content.
+  static void flip_bit(const std::filesystem::path& path, std::size_t offset) {
+    auto bytes = read_file(path).value();
+    bytes.at(offset) ^= 1;
+    write_file(path, bytes);
+  }
+
+  std::vector<std::string> export_lines(decltype(export_cues) write_export) {
+    std::stringstream output;
+    damage = write_export(config, output).value();
+    std::vector<std::string> lines;
+    for (std::string line; std::getline(output, line);) lines.push_back(line);
+    return lines;
+  }
+
+  TemporaryDirectory directory;
+  ClusterConfig config =
+      initialize_cluster(directory.get_path() / "cluster",
+                         {.surface_count = 2, .voter_count = 3, .asset_count = 2})
+          .value();
+  SampleShow show{config.rig, make_digest_function()};
+  DamageList damage;
+};
+
+TEST_F(RecordedShow, VerifiesTwoSinkRunsWithTheDefaultFiles) {
+  show.sink_runs[133] = SinkMarker::kKept;
+  show.ticks.erase(132);
+  show.remove_records(110, 110, 1);
+  write_recording();
+  ASSERT_TRUE(write_history_file(config.directory / kHistoryFileName, show.history, config.rig));
+  ASSERT_TRUE(
+      write_stalls_file(config.directory / kStallsFileName,
+                        {{SampleShow::get_tick_start(109), SampleShow::get_tick_start(110)}}));
+  int observed_count = 0;
+  const auto report =
+      verify_recording(config, {.observe_tick = [&](const ClosedTick&) { ++observed_count; }});
+  EXPECT_TRUE(report.value().has_passed(true));
+  EXPECT_EQ(report->ticks.sink_run_count, 2);
+  EXPECT_EQ(report->ticks.defects.blank, 1);
+  EXPECT_EQ(report->history.attempt_count, 7);
+  EXPECT_EQ(observed_count, 39);
+}
+
+TEST_F(RecordedShow, FailsForAClusterThatNeverRan) {
+  EXPECT_THAT(verify_recording(config).value().violations,
+              ElementsAre(Key(Check::kEmptyRecording)));
+}
+
+TEST_F(RecordedShow, RejectsAMissingExplicitFile) {
+  EXPECT_FALSE(verify_recording(config, {.history_file = config.directory / "missing"}));
+  EXPECT_FALSE(verify_recording(config, {.stalls_file = config.directory / "missing"}));
+}
+
+TEST_F(RecordedShow, RejectsAFrameLogThatIsStillGrowing) {
+  write_recording();
+  const auto append_tick = [&](const ClosedTick& tick) {
+    if (tick.tick == ShowFrame(110)) FrameLogWriter(get_sink_directory()).record_tick(tick);
+  };
+  const auto report = verify_recording(config, {.observe_tick = append_tick});
+  ASSERT_FALSE(report);
+  EXPECT_THAT(report.error().message, HasSubstr("stop the cluster"));
+}
+
+TEST_F(RecordedShow, ReportsADamagedFrameLog) {
+  write_recording();
+  flip_bit(list_frame_logs(get_sink_directory()).at(0), 500);
+  EXPECT_THAT(verify_recording(config).value().violations,
+              ElementsAre(Key(Check::kDamagedRecording)));
+  EXPECT_GT(export_lines(export_frames).size(), 1);
+  EXPECT_THAT(damage, ElementsAre(HasSubstr("00000001.frames: bytes")));
+}
+
+TEST_F(RecordedShow, CountsAMissingCueLogAsEmpty) {
+  write_recording();
+  std::filesystem::remove_all(config.get_node(NodeId(0)).data_directory);
+  EXPECT_THAT(verify_recording(config).value().violations, IsEmpty());
+  std::filesystem::remove_all(config.get_node(NodeId(1)).data_directory);
+  EXPECT_THAT(verify_recording(config).value().violations,
+              ElementsAre(Key(Check::kAcknowledgedWithoutMajority)));
+}
+
+TEST_F(RecordedShow, NeedsOneValidCopyOfTheMedia) {
+  write_recording();
+  for (const int player : {4, 5, 6}) flip_bit(get_media_path(NodeId(player)), 5000);
+  EXPECT_THAT(verify_recording(config).value().violations, IsEmpty());
+  std::filesystem::remove(get_media_path(NodeId(7)));
+  const auto report = verify_recording(config);
+  ASSERT_FALSE(report);
+  EXPECT_THAT(report.error().message, HasSubstr("asset-1"));
+}
+
+TEST_F(RecordedShow, ExportsOnlyExecutableCuesWithTheirFinalFrames) {
+  show.append_released_cue("known-only-from-ticks", 200, 138);
+  show.append_released_cue("unreleased", 200, SampleShow::kLastTick + 1);
+  write_recording();
+  const auto lines = export_lines(export_cues);
+  ASSERT_THAT(lines, ElementsAre(HasSubstr("\"play\""), HasSubstr("\"fade\""),
+                                 HasSubstr("known-only-from-ticks")));
+  const auto fade = parse_json(lines[1]).value();
+  EXPECT_EQ(fade.at("log_index"), 5);
+  EXPECT_EQ(fade.at("assigned_frame"), 112);
+  EXPECT_EQ(fade.at_pointer("/actions/0/surfaces/0"), "surface-1");
+  EXPECT_THAT(damage, IsEmpty());
+}
+
+TEST_F(RecordedShow, ExportsARowForEveryRecordAndBlank) {
+  show.remove_records(130, 130, 1);
+  show.ticks[130].presented_at = LocalTime(987ns);
+  for (auto& judged : show.ticks[130].records) judged.record.content_hash = 0xabc;
+  show.ticks = {{SampleShow::kFirstTick, show.ticks[130]}};
+  write_recording();
+  EXPECT_THAT(
+      export_lines(export_frames),
+      ElementsAre("tick,presented_at_ns,surface,node,epoch,show_frame,cue_sequence,content_hash,"
+                  "verdict,muted",
+                  "130,987,surface-0,surface-0-a,1,130,2,0000000000000abc,stale_epoch,0",
+                  "130,987,surface-0,surface-0-a,3,130,2,0000000000000abc,standby,0",
+                  "130,987,surface-0,surface-0-b,2,130,2,0000000000000abc,presented,0",
+                  "130,987,surface-1,,,,,,blank,0"));
+}
+
+}  // namespace
+}  // namespace cuelock

@@ -1,0 +1,88 @@
+#include "verify/reference_timeline.h"
+
+#include <gtest/gtest.h>
+
+#include "base/hash.h"
+#include "verify/sample_show.h"
+
+namespace cuelock::verify {
+namespace {
+
+struct VisibleLayer {
+  std::uint64_t position = 0;
+  std::uint64_t opacity = kFullOpacity;
+  std::uint64_t layer = 0;
+};
+
+/// Plays asset 0, which has 10 frames, on surface 0.
+class ReferenceTimelineTest : public testing::Test {
+ protected:
+  void add_cue(int frame, Action action) {
+    action.surfaces = {SurfaceId(0)};
+    operations_.emplace_back(
+        StampedRequest{.request = {.command = Cue{{action}}}, .assigned_frame = ShowFrame(frame)});
+  }
+
+  void expect_layers(int frame, const std::vector<VisibleLayer>& layers) {
+    const Evidence evidence{SampleShow::make_rig(), {}, SampleShow::compute_fake_digest};
+    const Log log = SampleShow::make_log(operations_);
+    VerificationReport report;
+    LogInterpreter interpreter(log, report);
+    ReferenceTimeline timeline(evidence, interpreter);
+    timeline.apply_release(interpreter.release_entries(log.get_last_index()));
+    std::vector<std::uint64_t> words;
+    for (const auto& [position, opacity, layer] : layers) {
+      words.insert(words.end(), {layer, 0, position, opacity, 1000 + position});
+    }
+    EXPECT_EQ(timeline.compute_frame(ShowFrame(frame)).content_hashes.at(0), hash_words(words))
+        << "frame " << frame;
+  }
+
+ private:
+  std::vector<Operation> operations_;
+};
+
+TEST_F(ReferenceTimelineTest, WrapsLoopsAndHoldsTheLastFrameOtherwise) {
+  add_cue(10, {.layer = 5, .loop = true, .position_frames = 8});
+  add_cue(10, {.position_frames = 8});
+  expect_layers(9, {});
+  expect_layers(10, {{8}, {.position = 8, .layer = 5}});
+  expect_layers(13, {{9}, {.position = 1, .layer = 5}});
+}
+
+TEST_F(ReferenceTimelineTest, PausesSeeksResumesAndStops) {
+  add_cue(10, {.type = ActionType::kPlay});
+  add_cue(11, {.type = ActionType::kResume});
+  add_cue(13, {.type = ActionType::kPause});
+  add_cue(20, {.type = ActionType::kSeek, .position_frames = 6});
+  add_cue(30, {.type = ActionType::kResume});
+  add_cue(32, {.type = ActionType::kStop});
+  add_cue(33, {.type = ActionType::kSeek, .position_frames = 1});
+  expect_layers(19, {{3}});
+  expect_layers(30, {{6}});
+  expect_layers(31, {{7}});
+  expect_layers(33, {});
+}
+
+TEST_F(ReferenceTimelineTest, FadesFromTheCurrentOpacityAndTruncatesTowardZero) {
+  add_cue(10, {.type = ActionType::kPlay});
+  add_cue(10, {.type = ActionType::kFade, .opacity = 0, .duration_frames = 4});
+  add_cue(12, {.type = ActionType::kFade, .opacity = 40000, .duration_frames = 3});
+  add_cue(16, {.type = ActionType::kFade, .opacity = 0});
+  add_cue(17, {.type = ActionType::kPlay});
+  expect_layers(11, {{1, 49152}});
+  expect_layers(13, {{3, 35178}});
+  expect_layers(15, {{5, 40000}});
+  expect_layers(16, {});
+  expect_layers(18, {{1}});
+}
+
+TEST_F(ReferenceTimelineTest, OrdersCuesByFrameAndThenByIndex) {
+  add_cue(12, {.type = ActionType::kSeek, .position_frames = 7});
+  add_cue(12, {.type = ActionType::kSeek, .position_frames = 4});
+  add_cue(10, {.type = ActionType::kPlay});
+  expect_layers(12, {{4}});
+}
+
+}  // namespace
+}  // namespace cuelock::verify
