@@ -1,0 +1,152 @@
+#include "daemon/daemon.h"
+
+#include <spdlog/async.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "control/http_server.h"
+#include "daemon/event_loop.h"
+#include "media/media_cache.h"
+#include "media/simulated_renderer.h"
+#include "player/player.h"
+#include "runtime/file_disk.h"
+#include "runtime/frame_log_writer.h"
+#include "runtime/scheduling.h"
+#include "sink/sink.h"
+#include "system/address.h"
+#include "system/clock.h"
+#include "voter/voter.h"
+
+namespace cuelock {
+namespace {
+
+constexpr std::size_t kLogQueueLength = 256;
+
+/// Accounts for decoding separately, so that the rest of a player's CPU time can be reported.
+class MeasuredRenderer final : public Renderer {
+ public:
+  MeasuredRenderer(Duration decode_time, Duration& cpu_time)
+      : renderer_(decode_time), cpu_time_(cpu_time) {}
+
+  void render_frame(std::span<const std::string_view> layers) override {
+    const auto start = read_thread_cpu_time();
+    renderer_.render_frame(layers);
+    cpu_time_ += read_thread_cpu_time() - start;
+  }
+
+ private:
+  SimulatedRenderer renderer_;
+  Duration& cpu_time_;
+};
+
+/// A blocked standard error loses log lines and never delays the protocol thread.
+void start_logger(const std::string& node_name) {
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  spdlog::init_thread_pool(kLogQueueLength, 1);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt<spdlog::async_factory_nonblock>(node_name));
+}
+
+void log_resource_usage(LocalTime start_time, Duration decode_cpu_time) {
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  const Duration cpu_time =
+      std::chrono::seconds(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
+      std::chrono::microseconds(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec);
+  spdlog::info("decode_cpu_ns={} total_cpu_ns={} uptime_ns={} peak_rss_kb={}",
+               decode_cpu_time.count(), cpu_time.count(),
+               (read_monotonic_clock() - start_time).count(), usage.ru_maxrss);
+}
+
+FileDisk open_disk(const NodeConfig& node, const EventLoop& loop) {
+  return {node.data_directory / kLogFileName, node.marker_path, loop.make_waker()};
+}
+
+HttpServer start_http_server(const ClusterConfig& config, const NodeConfig& node,
+                             const EventLoop& loop) {
+  return {config.rig,
+          node.id,
+          {.host = node.host,
+           .port = node.http_port,
+           .operator_token = config.operator_token,
+           .viewer_token = config.viewer_token,
+           .on_input = loop.make_waker()}};
+}
+
+void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop) {
+  auto disk = open_disk(node, loop);
+  Voter voter(loop.get_context(), disk);
+  auto server = start_http_server(config, node, loop);
+  loop.run_steps(voter, [&] {
+    auto input = server.take_input();
+    for (auto& [id, request, arrival] : input.attempts)
+      voter.submit_request(id, std::move(request), arrival);
+    if (input.recovery_requested) voter.force_recovery();
+    voter.poll();
+    if (voter.has_failed()) throw std::runtime_error(disk.get_failure_message());
+    server.deliver_replies(voter.take_replies());
+    if (input.status_requested) server.deliver_status(voter.get_status());
+  });
+}
+
+void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop) {
+  auto disk = open_disk(node, loop);
+  FrameLogWriter frame_log(node.data_directory);
+  Sink sink(loop.get_context(), disk, frame_log);
+  auto server = start_http_server(config, node, loop);
+  loop.run_steps(sink, [&] {
+    sink.poll();
+    if (server.take_input().status_requested) server.deliver_status(sink.get_status());
+  });
+}
+
+Result<> run_player(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop,
+                    Duration& decode_cpu_time) {
+  auto reader =
+      ChunkReader::open_media(config.manifest, config.get_chunk_table_path(), node.media_directory);
+  if (!reader) return tl::unexpected(reader.error());
+  MediaCache media(*std::move(reader), loop.make_waker());
+  MeasuredRenderer renderer(std::chrono::microseconds(config.decode_us), decode_cpu_time);
+  Player player(loop.get_context(), media, renderer);
+  loop.run_steps(player, [&] {
+    media.begin_poll(loop.get_context().now);
+    player.poll();
+  });
+  return {};
+}
+
+}  // namespace
+
+Result<> run_node(const ClusterConfig& config, NodeId id) {
+  std::vector<sockaddr_in> addresses;
+  for (const auto& node : config.nodes) {
+    const auto address = resolve_address(node.host, node.cluster_port);
+    if (!address) return make_error("{}: {}", node.name, address.error().message);
+    addresses.push_back(*address);
+  }
+  const auto& node = config.get_node(id);
+  const auto start_time = read_monotonic_clock();
+  const TerminationSignal termination;
+  start_logger(node.name);
+  apply_node_scheduling(config, id);
+  ::prctl(PR_SET_TIMERSLACK, 1);
+
+  EventLoop loop(config, id, std::move(addresses), termination);
+  spdlog::info("started on {}:{} as incarnation {:016x}", node.host, node.cluster_port,
+               loop.get_context().incarnation.value);
+  Duration decode_cpu_time{};
+  if (node.role == Role::kVoter) {
+    run_voter(config, node, loop);
+  } else if (node.role == Role::kSink) {
+    run_sink(config, node, loop);
+  } else if (auto result = run_player(config, node, loop, decode_cpu_time); !result) {
+    return result;
+  }
+  log_resource_usage(start_time, decode_cpu_time);
+  return {};
+}
+
+}  // namespace cuelock

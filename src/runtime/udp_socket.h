@@ -1,0 +1,46 @@
+#pragma once
+
+#include <netinet/in.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "base/time.h"
+#include "system/file_descriptor.h"
+
+namespace cuelock {
+
+/// A non-blocking UDP socket that moves many datagrams per system call. With segmentation offload
+/// the kernel handles a whole train as one packet.
+class UdpSocket {
+ public:
+  using DatagramHandler = std::function<void(std::string_view datagram, LocalTime arrival)>;
+
+  /// Throws std::system_error if `address` cannot be bound.
+  UdpSocket(const sockaddr_in& address, std::size_t segment_bytes);
+  ~UdpSocket();
+
+  /// `train` is consecutive datagrams, of which all but the last have `segment_bytes`. One that the
+  /// kernel refuses is dropped, as the network may drop any other.
+  void send_train(const sockaddr_in& address, std::string_view train);
+  /// Handles one batch of waiting datagrams. Returns the arrival time of the last, if there was
+  /// one.
+  std::optional<LocalTime> receive_batch(const DatagramHandler& handler);
+
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+
+ private:
+  struct ReceiveBuffers;
+
+  bool set_option(int level, int name, std::size_t value);
+
+  FileDescriptor socket_;
+  std::size_t segment_bytes_;
+  std::size_t max_packet_bytes_;
+  std::unique_ptr<ReceiveBuffers> buffers_;
+  LocalTime last_arrival_;
+};
+
+}  // namespace cuelock
