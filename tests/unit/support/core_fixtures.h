@@ -1,0 +1,76 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "model/devices.h"
+#include "model/node.h"
+
+namespace cuelock::fixtures {
+
+inline Rig make_rig(std::size_t voter_count = 3, std::size_t surface_count = 2) {
+  Rig rig{.voter_count = voter_count, .assets = {{"asset-0", 100}, {"asset-1", 10}}};
+  for (std::size_t index = 0; index < surface_count; ++index) {
+    rig.surfaces.push_back({"surface-" + std::to_string(index)});
+  }
+  return rig;
+}
+
+inline Request make_play_request(const std::string& request_id, SurfaceId surface = {}) {
+  return {.request_id = request_id, .command = Cue{{Action{.surfaces = {surface}}}}};
+}
+
+inline StampedRequest make_stamped_cue(const std::string& request_id, std::int64_t frame) {
+  return {make_play_request(request_id), ShowFrame(frame - 3), ShowFrame(frame), ShowFrame(frame)};
+}
+
+inline LogPosition make_position(std::int64_t term, std::int64_t index) {
+  return {Term(term), LogIndex(index)};
+}
+
+/// A log of timed entries with the given terms and opaque payloads.
+inline Log make_log(const std::vector<int>& terms, std::size_t payload_bytes = 1) {
+  Log log;
+  for (const int term : terms) {
+    log.append_entry({Term(term), true, std::make_shared<const std::string>(payload_bytes, 'x')});
+  }
+  return log;
+}
+
+/// Empties the outbox and returns its messages of one type.
+template <typename Type>
+std::vector<Type> take_messages(NodeContext& context) {
+  std::vector<Type> messages;
+  for (const auto& outgoing : std::exchange(context.outbox, {})) {
+    if (const auto* message = std::get_if<Type>(outgoing.message.get()))
+      messages.push_back(*message);
+  }
+  return messages;
+}
+
+/// A disk whose writes complete when the test says so.
+struct ManualDisk final : Disk {
+  std::string bytes;
+  std::optional<Marker> marker;
+  std::optional<std::pair<std::uint64_t, std::string>> pending_write;
+
+  std::string read_log() override { return bytes; }
+  void start_write(std::uint64_t offset, std::string blocks) override {
+    pending_write = {offset, std::move(blocks)};
+  }
+  [[nodiscard]] WriteState get_write_state() const override {
+    return pending_write ? WriteState::kInProgress : WriteState::kSynced;
+  }
+  std::optional<Marker> read_marker() override { return marker; }
+  void write_marker(const std::optional<Marker>& value) override { marker = value; }
+
+  void complete_write() {
+    if (!pending_write) return;
+    const auto& [offset, blocks] = *pending_write;
+    bytes.resize(std::max(bytes.size(), offset + blocks.size()));
+    bytes.replace(offset, blocks.size(), blocks);
+    pending_write.reset();
+  }
+};
+
+}  // namespace cuelock::fixtures

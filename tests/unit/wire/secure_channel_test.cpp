@@ -1,0 +1,76 @@
+#include "wire/secure_channel.h"
+
+#include <gtest/gtest.h>
+
+#include "support/core_fixtures.h"
+
+namespace cuelock::fixtures {
+namespace {
+
+using enum SecureChannel::Disposition;
+
+struct SecureChannelTest : testing::Test {
+  Rig rig = make_rig();
+  SecureChannel::Key key{1, 2, 3};
+  SecureChannel sender{key, rig, NodeId(0), Incarnation(10)};
+  SecureChannel receiver{key, rig, NodeId(1), Incarnation(11)};
+
+  void SetUp() override {
+    const auto first = receiver.open_datagram(seal_message("first"));
+    ASSERT_EQ(first.disposition, kNeedsGreeting);
+    ASSERT_EQ(
+        sender.open_datagram(receiver.seal_greeting(first.sender, first.incarnation)).disposition,
+        kGreeted);
+  }
+
+  std::string seal_message(std::string_view message, bool padded = false) {
+    std::string output;
+    sender.seal_message(NodeId(1), message, padded, output);
+    return output;
+  }
+};
+
+TEST_F(SecureChannelTest, AcceptsReorderedDatagramsOnce) {
+  const auto first = seal_message("one", true);
+  const auto second = seal_message("two");
+  EXPECT_EQ(first.size(), kMaxDatagramBytes);
+  EXPECT_EQ(receiver.open_datagram(second).message, "two");
+  EXPECT_EQ(receiver.open_datagram(first).message, "one");
+  EXPECT_EQ(receiver.open_datagram(first).disposition, kConsumed);
+  EXPECT_EQ(receiver.open_datagram(second).disposition, kConsumed);
+}
+
+TEST_F(SecureChannelTest, RejectsAReplayAfterTheReceiverRestarts) {
+  SecureChannel restarted(key, rig, NodeId(1), Incarnation(12));
+  EXPECT_EQ(restarted.open_datagram(seal_message("one")).disposition, kNeedsGreeting);
+}
+
+TEST_F(SecureChannelTest, RejectsEveryChangedByteAndEveryTruncation) {
+  const auto datagram = seal_message("one");
+  for (std::size_t index = 0; index < datagram.size(); ++index) {
+    auto changed = datagram;
+    ++changed[index];
+    EXPECT_EQ(receiver.open_datagram(changed).disposition, kUnauthenticated);
+    EXPECT_EQ(receiver.open_datagram(datagram.substr(0, index)).disposition, kUnauthenticated);
+  }
+}
+
+TEST_F(SecureChannelTest, RejectsAnotherKeyRigOrReceiver) {
+  for (auto other : {SecureChannel({9}, rig, NodeId(1), Incarnation(11)),
+                     SecureChannel(key, make_rig(3, 4), NodeId(1), Incarnation(11)),
+                     SecureChannel(key, rig, NodeId(2), Incarnation(11))}) {
+    EXPECT_EQ(other.open_datagram(seal_message("one")).disposition, kUnauthenticated);
+  }
+}
+
+TEST_F(SecureChannelTest, ReassemblesFragmentsOfOneMessageOnly) {
+  const auto incomplete = seal_message(std::string(2000, 'a'));
+  const auto expected = std::string(1500, 'b') + std::string(500, 'c');
+  const auto datagrams = seal_message(expected);
+  EXPECT_EQ(receiver.open_datagram(incomplete.substr(0, kMaxDatagramBytes)).disposition, kConsumed);
+  EXPECT_EQ(receiver.open_datagram(datagrams.substr(kMaxDatagramBytes)).disposition, kConsumed);
+  EXPECT_EQ(receiver.open_datagram(datagrams.substr(0, kMaxDatagramBytes)).message, expected);
+}
+
+}  // namespace
+}  // namespace cuelock::fixtures
