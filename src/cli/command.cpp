@@ -3,6 +3,18 @@
 #include <iostream>
 
 namespace cuelock {
+namespace {
+
+std::string remove_leading_zeros(std::string text) {
+  while (text.size() > 1 && text.front() == '0') text.erase(0, 1);
+  return text;
+}
+
+std::string check_not_negative(const std::string& text) {
+  return text.starts_with('-') ? text + " is negative" : "";
+}
+
+}  // namespace
 
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
                       CommandHandler handler) {
@@ -27,6 +39,16 @@ void add_cluster_option(CLI::App& command, std::filesystem::path& directory) {
 
 void add_json_flag(CLI::App& command, bool& json) {
   command.add_flag("--json", json, "Print JSON");
+}
+
+void require_decimal_integers(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type = option->get_type_name();
+    if (type.starts_with("UINT")) option->check(check_not_negative);
+    if (type.starts_with("UINT") || type.starts_with("INT"))
+      option->transform(remove_leading_zeros);
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) require_decimal_integers(*subcommand);
 }
 
 void print_error(std::string_view message) {

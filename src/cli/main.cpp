@@ -1,3 +1,4 @@
+#include <csignal>
 #include <exception>
 
 #include "cli/commands.h"
@@ -25,6 +26,7 @@ ExitStatus run_program(int argument_count, char** arguments) {
   add_export_command(program);
 
   try {
+    require_decimal_integers(program);
     program.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {
     return static_cast<ExitStatus>(error.get_exit_code());
@@ -40,6 +42,8 @@ ExitStatus run_program(int argument_count, char** arguments) {
 }  // namespace cuelock
 
 int main(int argc, char** argv) {
+  // A write beyond RLIMIT_FSIZE then fails like one to a full disk.
+  std::signal(SIGXFSZ, SIG_IGN);
   try {
     return static_cast<int>(cuelock::run_program(argc, argv));
   } catch (const std::exception& error) {

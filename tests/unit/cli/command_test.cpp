@@ -1,0 +1,60 @@
+#include "cli/command.h"
+
+#include <gtest/gtest.h>
+
+namespace cuelock {
+namespace {
+
+class CommandTest : public testing::Test {
+ protected:
+  CommandTest() {
+    ::setenv("CUELOCK_CLUSTER", "from-environment", 1);
+    CLI::App& command = add_command(program, "run", "", [this] { return result; });
+    add_cluster_option(command, directory);
+    command.add_option("--count", count);
+    require_decimal_integers(program);
+  }
+  ~CommandTest() override { ::unsetenv("CUELOCK_CLUSTER"); }
+
+  int get_exit_status() {
+    try {
+      program.parse("run");
+      return 0;
+    } catch (const CLI::RuntimeError& error) {
+      return error.get_exit_code();
+    }
+  }
+
+  CLI::App program;
+  Result<ExitStatus> result = ExitStatus::kSuccess;
+  std::filesystem::path directory;
+  std::size_t count = 1;
+};
+
+TEST_F(CommandTest, MapsResultsToExitStatuses) {
+  EXPECT_EQ(get_exit_status(), 0);
+  result = ExitStatus::kFailure;
+  EXPECT_EQ(get_exit_status(), 1);
+  result = make_error("bad input");
+  EXPECT_EQ(get_exit_status(), 2);
+}
+
+TEST_F(CommandTest, ClusterOptionOverridesTheEnvironment) {
+  program.parse("run");
+  EXPECT_EQ(directory, "from-environment");
+  program.parse("run --cluster 'with space'");
+  EXPECT_EQ(directory, "with space");
+  ::unsetenv("CUELOCK_CLUSTER");
+  EXPECT_THROW(program.parse("run"), CLI::RequiredError);
+}
+
+TEST_F(CommandTest, IntegersAreDecimal) {
+  program.parse("run --count 010");
+  EXPECT_EQ(count, 10);
+  program.parse("run --count 00");
+  EXPECT_EQ(count, 0);
+  EXPECT_THROW(program.parse("run --count -1"), CLI::ValidationError);
+}
+
+}  // namespace
+}  // namespace cuelock
