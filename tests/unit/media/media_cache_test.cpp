@@ -1,0 +1,109 @@
+#include "media/media_cache.h"
+
+#include <random>
+
+#include "media/media_fixture.h"
+#include "system/notifier.h"
+
+namespace cuelock {
+namespace {
+
+MediaPosition get_chunk_start(std::size_t chunk_index) {
+  return {kLongAsset, static_cast<std::int64_t>(chunk_index * kFramesPerChunk)};
+}
+
+class MediaCacheTest : public MediaFixture {
+ protected:
+  void create_cache(std::size_t capacity) {
+    cache.emplace(open_reader().value(), [this] { loaded.notify(); }, capacity);
+  }
+
+  /// Creates the cache while kShortAsset is missing, so that its first load needs the loader.
+  void create_cache_without_short_asset(std::size_t capacity) {
+    const std::string bytes = read_file(get_path(kShortAsset)).value();
+    std::filesystem::remove(get_path(kShortAsset));
+    create_cache(capacity);
+    write_file(get_path(kShortAsset), bytes);
+  }
+
+  /// Repeats the request after each callback, within one poll.
+  std::string_view wait_for_frame(MediaPosition position) {
+    do {
+      loaded.consume_notifications();
+      if (const auto frame = cache->request_frame(position)) return *frame;
+    } while (wait_until_readable(loaded.get_descriptor(), 30s));
+    ADD_FAILURE() << "frame " << position.frame << " was not loaded";
+    return {};
+  }
+
+  Notifier loaded;
+  std::optional<MediaCache> cache;
+};
+
+TEST_F(MediaCacheTest, ReturnsTheFileContentUnderEviction) {
+  create_cache(4);
+  std::mt19937 random(1);
+  for (int step = 0; step < 500; ++step) {
+    const AssetId asset(random() % 2);
+    const std::int64_t frame = random() % manifest.assets[asset.value].frame_count;
+    cache->begin_poll(LocalTime());
+    ASSERT_EQ(wait_for_frame({asset, frame}), read_frame(asset, frame));
+  }
+}
+
+TEST_F(MediaCacheTest, EvictsTheLeastRecentlyUsedChunk) {
+  create_cache(2);
+  for (const std::size_t chunk_index : {0, 1, 0, 2}) {
+    cache->begin_poll(LocalTime());
+    wait_for_frame(get_chunk_start(chunk_index));
+  }
+  std::filesystem::resize_file(get_path(kLongAsset), 0);
+  EXPECT_TRUE(cache->request_frame(get_chunk_start(0)));
+  EXPECT_TRUE(cache->request_frame(get_chunk_start(2)));
+  EXPECT_FALSE(cache->request_frame(get_chunk_start(1)));
+}
+
+TEST_F(MediaCacheTest, KeepsReturnedFramesUntilTheNextPoll) {
+  create_cache(1);
+  const std::string_view frame = wait_for_frame(get_chunk_start(0));
+  EXPECT_FALSE(cache->request_frame(get_chunk_start(1)));
+  EXPECT_EQ(frame, read_frame(kLongAsset, 0));
+  cache->begin_poll(LocalTime());
+  EXPECT_EQ(wait_for_frame(get_chunk_start(1)), read_frame(kLongAsset, kFramesPerChunk));
+}
+
+TEST_F(MediaCacheTest, MovesLoadsBeyondTheInlineLimitToTheLoader) {
+  create_cache(100);
+  constexpr std::size_t kLimit = MediaCache::kMaxInlineLoadsPerPoll;
+  for (std::size_t index = 0; index < kLimit; ++index) wait_for_frame(get_chunk_start(index));
+  const MediaPosition position = get_chunk_start(kLimit);
+  // The loader may finish before the request returns, but only the loader calls back.
+  cache->request_frame(position);
+  EXPECT_TRUE(wait_until_readable(loaded.get_descriptor(), 30s));
+  EXPECT_EQ(wait_for_frame(position), read_frame(kLongAsset, position.frame));
+}
+
+TEST_F(MediaCacheTest, RetriesACorruptChunkOnlyAfterTheRetryInterval) {
+  create_cache_without_short_asset(4);
+  flip_bit(get_path(kLongAsset), kChunkBytes - 1);
+  EXPECT_FALSE(cache->request_frame(get_chunk_start(0)));
+  // The loader works in order, so the corrupt chunk has failed when this returns.
+  wait_for_frame({kShortAsset, 0});
+  flip_bit(get_path(kLongAsset), kChunkBytes - 1);
+
+  cache->begin_poll(LocalTime(MediaCache::kRetryInterval - 1ns));
+  EXPECT_FALSE(cache->request_frame(get_chunk_start(0)));
+  cache->begin_poll(LocalTime(MediaCache::kRetryInterval));
+  EXPECT_EQ(wait_for_frame(get_chunk_start(0)), read_frame(kLongAsset, 0));
+}
+
+TEST_F(MediaCacheTest, DoesNotCallBackForAFailedLoad) {
+  std::filesystem::remove(get_path(kLongAsset));
+  create_cache(4);
+  EXPECT_FALSE(cache->request_frame(get_chunk_start(0)));
+  cache.reset();
+  EXPECT_FALSE(loaded.consume_notifications());
+}
+
+}  // namespace
+}  // namespace cuelock

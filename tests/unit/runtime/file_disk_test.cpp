@@ -1,0 +1,112 @@
+#include "runtime/file_disk.h"
+
+#include <gmock/gmock.h>
+
+#include "system/file_size_limit.h"
+#include "system/files.h"
+#include "system/notifier.h"
+#include "system/temporary_directory.h"
+
+namespace cuelock {
+namespace {
+
+namespace fs = std::filesystem;
+using enum Disk::WriteState;
+
+std::string make_blocks(char filler, std::size_t block_count = 1) {
+  return std::string(block_count * kDiskBlockBytes, filler);
+}
+
+/// The parameter is a directory on the file system under test.
+class FileDiskTest : public testing::TestWithParam<std::string> {
+ protected:
+  void open_disk() {
+    disk.emplace(log_path, root.get_path() / "marker", [this] { write_done.notify(); });
+  }
+
+  Disk::WriteState write_blocks(std::size_t block_index, std::string blocks) {
+    disk->start_write(block_index * kDiskBlockBytes, std::move(blocks));
+    EXPECT_TRUE(wait_until_readable(write_done.get_descriptor(), 60s));
+    write_done.consume_notifications();
+    return disk->get_write_state();
+  }
+
+  std::string reopen_and_read_data() {
+    open_disk();
+    const std::string bytes = disk->read_log();
+    return bytes.substr(0, bytes.find_last_not_of('\0') + 1);
+  }
+
+  TemporaryDirectory root{GetParam()};
+  fs::path log_path = root.get_path() / "data" / "cue.log";
+  Notifier write_done;
+  std::optional<FileDisk> disk;
+};
+
+INSTANTIATE_TEST_SUITE_P(FileSystems, FileDiskTest,
+                         testing::Values(fs::temp_directory_path().string(), "/dev/shm"));
+
+TEST_P(FileDiskTest, CreatesTheDirectoryAndKeepsWritesAndTheMarker) {
+  EXPECT_EQ(reopen_and_read_data(), "");
+  EXPECT_EQ(disk->get_write_state(), kSynced);
+  EXPECT_EQ(write_blocks(0, make_blocks('a', 2)), kSynced);
+  EXPECT_EQ(write_blocks(1, make_blocks('b')), kSynced);
+  disk->write_marker(Marker{1, 2, 3});
+  EXPECT_EQ(reopen_and_read_data(), make_blocks('a') + make_blocks('b'));
+  EXPECT_EQ(disk->read_marker(), (Marker{1, 2, 3}));
+}
+
+TEST_P(FileDiskTest, ExtensionNeverOverwritesData) {
+  std::string expected;
+  for (char filler = 'a'; filler <= 'z'; ++filler) {
+    if (!disk || filler % 5 == 0) open_disk();
+    const std::string blocks = make_blocks(filler, filler % 2 == 0 ? 1 : 200);
+    ASSERT_EQ(write_blocks(expected.size() / kDiskBlockBytes, blocks), kSynced);
+    expected += blocks;
+  }
+  EXPECT_TRUE(reopen_and_read_data() == expected);
+}
+
+TEST_P(FileDiskTest, DestructorFinishesTheWriteInProgress) {
+  open_disk();
+  disk->start_write(0, make_blocks('a'));
+  EXPECT_EQ(reopen_and_read_data(), make_blocks('a'));
+}
+
+TEST_P(FileDiskTest, FullDiskFailsOnlyTheWriteThatDoesNotFit) {
+  const FileSizeLimit limit(32 * kDiskBlockBytes);
+  open_disk();
+  EXPECT_EQ(write_blocks(0, make_blocks('a', 31)), kSynced);
+  EXPECT_EQ(write_blocks(31, make_blocks('b')), kSynced);
+  ASSERT_EQ(write_blocks(32, make_blocks('c')), kFailed);
+  EXPECT_THAT(disk->get_failure_message(), testing::HasSubstr("cue.log: File too large"));
+  EXPECT_THROW(disk->start_write(0, make_blocks('d')), std::logic_error);
+}
+
+TEST_P(FileDiskTest, UnusableDirectoryFailsTheFirstWrite) {
+  write_file(log_path.parent_path(), "not a directory");
+  EXPECT_EQ(reopen_and_read_data(), "");
+  EXPECT_EQ(disk->get_write_state(), kSynced);
+  EXPECT_EQ(write_blocks(0, make_blocks('a')), kFailed);
+}
+
+TEST_P(FileDiskTest, ReserveDoesNotGrowWithRestarts) {
+  constexpr std::uint64_t kTargetBytes = 1U << 20U;
+  for (int restart = 0; restart < 3; ++restart) {
+    PreallocatedFile file(log_path);
+    for (int step = 0; step < 10; ++step) file.extend_reserve(kTargetBytes);
+    EXPECT_EQ(fs::file_size(log_path), kTargetBytes);
+    file.write_blocks(0, make_blocks('a'));
+    EXPECT_EQ(file.get_reserve_bytes(), kTargetBytes - kDiskBlockBytes);
+  }
+}
+
+TEST_P(FileDiskTest, ExtensionKeepsAPartialLastBlock) {
+  fs::create_directory(log_path.parent_path());
+  write_file(log_path, "partial");
+  PreallocatedFile(log_path).extend_reserve(FileDisk::kTargetReserveBytes);
+  EXPECT_EQ(reopen_and_read_data(), "partial");
+}
+
+}  // namespace
+}  // namespace cuelock

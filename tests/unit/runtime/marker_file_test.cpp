@@ -1,0 +1,65 @@
+#include "runtime/marker_file.h"
+
+#include <gtest/gtest.h>
+
+#include "runtime/child_process.h"
+#include "system/files.h"
+#include "system/notifier.h"
+#include "system/system_call.h"
+#include "system/temporary_directory.h"
+
+namespace cuelock {
+namespace {
+
+class MarkerFileTest : public testing::Test {
+ protected:
+  TemporaryDirectory directory{"/dev/shm"};
+  std::filesystem::path path = directory.get_path() / "marker";
+};
+
+TEST_F(MarkerFileTest, DistinguishesZerosFromNoMarker) {
+  EXPECT_EQ(MarkerFile(path).read_marker(), std::nullopt);
+  MarkerFile(path).write_marker(Marker{});
+  EXPECT_EQ(MarkerFile(path).read_marker(), Marker{});
+  MarkerFile(path).write_marker(std::nullopt);
+  EXPECT_EQ(MarkerFile(path).read_marker(), std::nullopt);
+}
+
+TEST_F(MarkerFileTest, IgnoresAnUnknownVersion) {
+  write_file(path, "\x02");
+  EXPECT_EQ(MarkerFile(path).read_marker(), std::nullopt);
+}
+
+TEST_F(MarkerFileTest, HasOneOwnerAtATime) {
+  const MarkerFile first(path);
+  EXPECT_THROW(MarkerFile{path}, std::system_error);
+}
+
+TEST_F(MarkerFileTest, DoesNotFollowASymbolicLink) {
+  std::filesystem::create_symlink(directory.get_path() / "target", path);
+  EXPECT_THROW(MarkerFile{path}, std::system_error);
+}
+
+TEST_F(MarkerFileTest, IsNeverTornByAKill) {
+  constexpr std::uint64_t kMinWriteCount = 1000;
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    MarkerFile file(path);
+    const Notifier writing;
+    const pid_t pid = check_system_call(::fork(), "fork");
+    if (pid == 0) {
+      for (std::uint64_t value = 0; value < UINT32_MAX; ++value) {
+        file.write_marker(Marker{value, value, value});
+        if (value == kMinWriteCount) writing.notify();
+      }
+      ::_exit(0);
+    }
+    EXPECT_TRUE(wait_until_readable(writing.get_descriptor(), 60s));
+    reap_process(pid, 0s);
+    const Marker marker = file.read_marker().value();
+    ASSERT_GE(marker[0], kMinWriteCount);
+    ASSERT_EQ(marker, (Marker{marker[0], marker[0], marker[0]}));
+  }
+}
+
+}  // namespace
+}  // namespace cuelock
