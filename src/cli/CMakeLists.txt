@@ -8,6 +8,7 @@ cuelock_add_component(cli DEPENDS
   cuelock_verify
 
   # Rehearsal
+  cuelock_rehearsal
 
   # Libraries
   CLI11::CLI11

@@ -5,6 +5,8 @@
 namespace cuelock {
 
 // Rehearsal
+void add_demo_command(CLI::App& program);
+void add_bench_command(CLI::App& program);
 
 // Cluster setup
 void add_init_command(CLI::App& program);

@@ -13,6 +13,8 @@ ExitStatus run_program(int argument_count, char** arguments) {
   program.footer("Exit status: 0 success, 1 refusal or failed check, 2 bad usage or input.");
 
   // Rehearsal
+  add_demo_command(program);
+  add_bench_command(program);
 
   // Cluster setup
   add_init_command(program);

@@ -14,6 +14,8 @@ class TemporaryDirectory {
   ~TemporaryDirectory();
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  /// The destructor then leaves the directory in place.
+  void release_ownership() { path_.clear(); }
 
  private:
   std::filesystem::path path_;

@@ -1,0 +1,133 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/rehearsal_options.h"
+#include "rehearsal/scenarios.h"
+
+namespace cuelock {
+namespace {
+
+constexpr std::size_t kMaxConsoleCount = 64;
+constexpr std::size_t kMaxBurstCount = 5000;
+/// All requests of a burst fit one voter's connection limit.
+constexpr std::size_t kMaxBurstSize = 4000;
+/// The requests and the history of a scenario are in memory, about 3 kB per cue.
+constexpr std::size_t kMaxCueCount = 1'000'000;
+
+struct BenchOptions {
+  RehearsalOptions rehearsal;
+  std::vector<std::string> scenario_names;
+  bool json = false;
+};
+
+struct ScenarioOutcome {
+  std::string_view name;
+  /// "pass", "fail", or "error" if the run was aborted and has no figures.
+  std::string_view result;
+  std::vector<Figure> figures;
+};
+
+Result<ScenarioOutcome> run_scenario(const Scenario& scenario, RehearsalOptions options,
+                                     const TerminationSignal& termination) {
+  if (!options.keep_directory.empty()) options.keep_directory /= scenario.name;
+  ProgressDisplay progress(stderr);
+  progress.print_text(fmt::format("{}: {}", scenario.name, scenario.description));
+  try {
+    const auto result = run_rehearsal(options, termination, progress, scenario.run_script);
+    if (!result) return tl::unexpected(result.error());
+    progress.print_text(fmt::format("\n{}\n", format_summary(*result)));
+    return ScenarioOutcome{scenario.name, result->has_passed() ? "pass" : "fail",
+                           list_figures(*result)};
+  } catch (const std::runtime_error& error) {
+    progress.print_text(fmt::format("{} was aborted: {}\n", scenario.name, error.what()));
+    return ScenarioOutcome{scenario.name, "error"};
+  }
+}
+
+void print_json(const std::vector<ScenarioOutcome>& outcomes, std::uint64_t seed) {
+  nlohmann::ordered_json document{{"seed", seed}};
+  for (const auto& [name, result, figures] : outcomes) {
+    auto& scenario = document["scenarios"][std::string(name)] = {{"result", result}};
+    for (const auto& figure : figures) {
+      scenario[std::string(figure.key)] = nlohmann::ordered_json::parse(figure.value);
+    }
+  }
+  fmt::print("{}\n", document.dump(2));
+}
+
+Result<ExitStatus> run_bench(const BenchOptions& options) {
+  const auto cue_count = options.rehearsal.burst_count.value_or(0) * options.rehearsal.burst_size;
+  if (cue_count > kMaxCueCount) {
+    return make_error("--bursts times --burst-size is {}; the limit is {}", cue_count,
+                      kMaxCueCount);
+  }
+  const auto scenarios =
+      select_scenarios(options.scenario_names, options.rehearsal.cluster.voter_count);
+  if (!scenarios) return tl::unexpected(scenarios.error());
+  for (const auto& scenario : *scenarios) {
+    const auto directory = options.rehearsal.keep_directory / scenario.name;
+    if (!options.rehearsal.keep_directory.empty() && std::filesystem::exists(directory)) {
+      return make_error("--keep: {} already exists", directory.string());
+    }
+  }
+  const TerminationSignal termination;
+  std::vector<ScenarioOutcome> outcomes;
+  auto status = ExitStatus::kSuccess;
+  for (const auto& scenario : *scenarios) {
+    const auto outcome = run_scenario(scenario, options.rehearsal, termination);
+    if (!outcome) return tl::unexpected(outcome.error());
+    if (outcome->result != "pass") status = ExitStatus::kFailure;
+    outcomes.push_back(*outcome);
+  }
+  if (options.json) {
+    print_json(outcomes, options.rehearsal.seed);
+  } else {
+    for (const auto& [name, result, figures] : outcomes) {
+      fmt::print("{} result={}{}\n", name, result, format_figures(figures));
+    }
+  }
+  return status;
+}
+
+std::string describe_scenarios() {
+  std::string text = "Scenarios:\n";
+  for (const auto& scenario : list_scenarios()) {
+    text += fmt::format("  {:<16}{}\n", scenario.name, scenario.description);
+  }
+  return text + "\nProgress goes to standard error and the figures to standard output.";
+}
+
+void add_count_option(CLI::App& command, const std::string& name, std::size_t& count,
+                      const std::string& description, std::size_t maximum) {
+  command.add_option(name, count, description)
+      ->capture_default_str()
+      ->check(CLI::Range(std::size_t{1}, maximum));
+}
+
+}  // namespace
+
+void add_bench_command(CLI::App& program) {
+  auto options = std::make_shared<BenchOptions>();
+  CLI::App& command =
+      add_command(program, "bench", "Measure and verify benchmark scenarios on real processes",
+                  [options] { return run_bench(*options); });
+  auto& rehearsal = options->rehearsal;
+  command.add_option("SCENARIO", options->scenario_names, "Scenarios to run (default: all)")
+      ->type_name("");
+  add_count_option(command, "--surfaces", rehearsal.cluster.surface_count, "Number of surfaces",
+                   kMaxSurfaceCount);
+  add_count_option(command, "--voters", rehearsal.cluster.voter_count,
+                   "Number of voters: 1, 3 or 5", kMaxVoterCount);
+  add_count_option(command, "--consoles", rehearsal.console_count, "Number of consoles",
+                   kMaxConsoleCount);
+  add_count_option(command, "--burst-size", rehearsal.burst_size, "Cues per burst", kMaxBurstSize);
+  command
+      .add_option("--bursts", rehearsal.burst_count,
+                  "Number of bursts, single cues or trials (default: per scenario)")
+      ->check(CLI::Range(std::size_t{1}, kMaxBurstCount));
+  add_rehearsal_options(command, rehearsal);
+  add_json_flag(command, options->json);
+  command.footer(describe_scenarios());
+}
+
+}  // namespace cuelock

@@ -1,0 +1,233 @@
+#include "rehearsal/console.h"
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "base/invariant.h"
+#include "control/http_api.h"
+#include "control/json_reader.h"
+#include "control/reply_json.h"
+#include "control/request_json.h"
+#include "control/tcp_endpoint.h"
+#include "rehearsal/errors.h"
+#include "runtime/scheduling.h"
+#include "system/clock.h"
+
+namespace cuelock {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using boost::system::error_code;
+
+/// The timer expires this long before a send and the thread spins, which hides its wake-up latency.
+constexpr Duration kSpinDuration = 200us;
+/// A voter answers every request within 2 s.
+constexpr Duration kAttemptTimeout = 2500ms;
+/// From the intended send time to the last retry.
+constexpr Duration kRetryTimeout = 10s;
+/// The first retry is immediate. Later delays double, from the minimum to the maximum.
+constexpr Duration kMinRetryDelay = 2ms;
+constexpr Duration kMaxRetryDelay = 64ms;
+
+/// Whether every retry would get the same reply.
+bool is_decided(const Reply& reply) {
+  if (reply.status == ReplyStatus::kRefused) return is_final(reply.reason);
+  return reply.status == ReplyStatus::kAcknowledged || !reply.failed_surfaces.empty();
+}
+
+}  // namespace
+
+struct Console::Connection {
+  boost::beast::tcp_stream stream;
+  boost::beast::flat_buffer buffer;
+};
+
+struct Console::Exchange {
+  /// Its `cues` are those without a decided reply.
+  Submission submission;
+  asio::steady_timer timer;
+  std::string request_bytes;
+  LocalTime intended_at;
+  Duration retry_delay{};
+
+  // The current attempt.
+  NodeId voter;
+  LocalTime sent_at;
+  std::unique_ptr<Connection> connection;
+  http::response<http::string_body> response;
+};
+
+Console::Console(const ClusterConfig& config, std::size_t index)
+    : config_(config),
+      names_(config.rig),
+      name_(fmt::format("console-{}", index)),
+      initial_voter_(index % config.rig.voter_count),
+      current_voter_(initial_voter_) {
+  for (const auto voter : config.rig.list_nodes(Role::kVoter)) {
+    const auto& node = config.get_node(voter);
+    endpoints_.push_back(unwrap_result(resolve_endpoint(node.host, node.http_port)));
+  }
+  thread_result_ = std::async(std::launch::async, [this] {
+    set_thread_priority(Priority::kLoadGenerator);
+    const auto work_guard = asio::make_work_guard(context_);
+    context_.run();
+  });
+}
+
+Console::~Console() {
+  context_.stop();
+  thread_result_.wait();
+}
+
+void Console::open_connections(std::size_t connection_count) {
+  asio::post(context_, [this] {
+    current_voter_ = initial_voter_;
+    idle_connections_.clear();
+  });
+  std::vector<ExchangePointer> exchanges(connection_count);
+  std::ranges::generate(exchanges, [this] { return prepare_exchange({}); });
+  start_exchanges(std::move(exchanges), read_monotonic_clock());
+}
+
+Console::ExchangePointer Console::prepare_exchange(Submission submission) {
+  for (auto& cue : submission.cues) cue.console = name_;
+  auto request_bytes = serialize_request(submission.cues);
+  return std::make_shared<Exchange>(std::move(submission), asio::steady_timer(context_),
+                                    std::move(request_bytes));
+}
+
+void Console::start_exchanges(std::vector<ExchangePointer> exchanges, LocalTime start) {
+  pending_count_ += exchanges.size();
+  asio::post(context_, [this, exchanges = std::move(exchanges), start] {
+    for (const auto& exchange : exchanges) {
+      exchange->intended_at = start + exchange->submission.offset;
+      schedule_attempt(exchange, exchange->intended_at);
+    }
+  });
+}
+
+bool Console::is_idle() const {
+  if (thread_result_.wait_for(0s) == std::future_status::ready) thread_result_.get();
+  return pending_count_ == 0;
+}
+
+std::deque<ClientAttempt> Console::take_attempts() {
+  CUELOCK_INVARIANT(is_idle());
+  return std::exchange(attempts_, {});
+}
+
+/// Without cues this is a status query, which only opens and authenticates a connection. The Host
+/// header is constant so that the same bytes suit every voter.
+std::string Console::serialize_request(const std::vector<Request>& cues) const {
+  const auto header = fmt::format("HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {}\r\n",
+                                  config_.operator_token);
+  if (cues.empty()) return fmt::format("GET {} {}\r\n", kStatusPath, header);
+  boost::json::array array;
+  for (const auto& cue : cues) array.emplace_back(encode_request(cue, config_.rig));
+  const auto body = cues.size() == 1 ? serialize(array.front()) : serialize(array);
+  return fmt::format("POST {} {}Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{}",
+                     kCuesPath, header, body.size(), body);
+}
+
+void Console::schedule_attempt(const ExchangePointer& exchange, LocalTime send_at) {
+  exchange->timer.expires_at(
+      asio::steady_timer::time_point(send_at.time_since_epoch() - kSpinDuration));
+  exchange->timer.async_wait([this, exchange, send_at](error_code) {
+    while (read_monotonic_clock() < send_at) {
+    }
+    begin_attempt(exchange);
+  });
+}
+
+void Console::begin_attempt(const ExchangePointer& exchange) {
+  exchange->voter = std::exchange(exchange->submission.first_voter, {}).value_or(current_voter_);
+  if (exchange->voter == current_voter_ && !idle_connections_.empty()) {
+    exchange->connection = std::move(idle_connections_.back());
+    idle_connections_.pop_back();
+    send_request(exchange);
+    return;
+  }
+  exchange->sent_at = read_monotonic_clock();
+  exchange->connection = std::make_unique<Connection>(boost::beast::tcp_stream(context_));
+  auto& stream = exchange->connection->stream;
+  stream.socket().open(asio::ip::tcp::v4());
+  stream.socket().set_option(asio::ip::tcp::no_delay(true));
+  stream.expires_after(kAttemptTimeout);
+  stream.async_connect(endpoints_.at(exchange->voter.value), [this, exchange](error_code error) {
+    if (error) {
+      finish_attempt(exchange, false);
+    } else {
+      send_request(exchange);
+    }
+  });
+}
+
+void Console::send_request(const ExchangePointer& exchange) {
+  auto& connection = *exchange->connection;
+  connection.stream.expires_after(kAttemptTimeout);
+  exchange->sent_at = read_monotonic_clock();
+  // The read starts in the handler, that is, after the other writes of a burst. A failed write also
+  // fails the read.
+  asio::async_write(connection.stream, asio::buffer(exchange->request_bytes),
+                    [this, exchange, &connection](error_code, std::size_t) {
+                      exchange->response = {};
+                      http::async_read(connection.stream, connection.buffer, exchange->response,
+                                       [this, exchange](error_code error, std::size_t) {
+                                         finish_attempt(exchange, !error);
+                                       });
+                    });
+}
+
+void Console::finish_attempt(const ExchangePointer& exchange, bool answered) {
+  auto& cues = exchange->submission.cues;
+  cues = record_attempts(*exchange, answered);
+  auto connection = std::move(exchange->connection);
+  if (exchange->voter == current_voter_) {
+    if (!cues.empty()) {
+      current_voter_ = NodeId((current_voter_.value + 1) % endpoints_.size());
+      idle_connections_.clear();
+    } else if (answered && exchange->response.keep_alive()) {
+      idle_connections_.push_back(std::move(connection));
+    }
+  }
+
+  const auto retry_at = read_monotonic_clock() + exchange->retry_delay;
+  if (cues.empty() || retry_at > exchange->intended_at + kRetryTimeout) {
+    --pending_count_;
+    return;
+  }
+  exchange->request_bytes = serialize_request(cues);
+  exchange->retry_delay = std::clamp(2 * exchange->retry_delay, kMinRetryDelay, kMaxRetryDelay);
+  schedule_attempt(exchange, retry_at);
+}
+
+std::vector<Request> Console::record_attempts(Exchange& exchange, bool answered) {
+  const auto replied_at = read_monotonic_clock();
+  const auto json = answered ? unwrap_result(parse_json(exchange.response.body())) : nullptr;
+  std::vector<Request> undecided_cues;
+  for (std::size_t index = 0; index < exchange.submission.cues.size(); ++index) {
+    auto& cue = exchange.submission.cues[index];
+    std::optional<Reply> reply;
+    if (answered) {
+      reply = unwrap_result(decode_reply(json.is_array() ? json.at(index) : json, names_));
+      if (reply->status == ReplyStatus::kAcknowledged) ++acknowledgement_count_;
+    }
+    if (!reply || !is_decided(*reply)) undecided_cues.push_back(cue);
+    attempts_.push_back({.request = std::move(cue),
+                         .voter = exchange.voter,
+                         .intended_at = exchange.intended_at,
+                         .sent_at = exchange.sent_at,
+                         .replied_at = replied_at,
+                         .reply = std::move(reply)});
+  }
+  return undecided_cues;
+}
+
+}  // namespace cuelock

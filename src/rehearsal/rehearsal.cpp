@@ -1,0 +1,269 @@
+#include "rehearsal/rehearsal.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "rehearsal/errors.h"
+#include "runtime/scheduling.h"
+#include "system/clock.h"
+#include "system/temporary_directory.h"
+#include "verify/evidence_files.h"
+#include "verify/recording.h"
+
+namespace cuelock {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kHealthTimeout = 30s;
+constexpr LoadPattern kWarmUpLoad{.burst_count = 30, .burst_interval = 10ms};
+constexpr Duration kMaxClockOffset = 1000h;
+/// A record is sent one tick early and stays in the status for one tick; the rest is margin.
+constexpr int kRecordExpiryTicks = 6;
+
+std::vector<Duration> draw_clock_offsets(const Rig& rig, const RehearsalOptions& options) {
+  std::vector<Duration> offsets(rig.get_node_count());
+  if (!options.clock_offsets) return offsets;
+  std::mt19937_64 generator(options.seed);
+  std::uniform_int_distribution<Duration::rep> distribution(1, kMaxClockOffset.count());
+  std::ranges::generate(offsets, [&] { return Duration(distribution(generator)); });
+  return offsets;
+}
+
+std::size_t count_standbys(const ClusterStatus& status) {
+  return std::ranges::count_if(
+      status.surfaces, [](const auto& surface) { return surface.on_air && surface.standby; });
+}
+
+/// /tmp is often memory-backed, which would make every sync free.
+std::filesystem::path get_temporary_parent() {
+  return std::getenv("TMPDIR") != nullptr ? std::filesystem::temp_directory_path() : "/var/tmp";
+}
+
+}  // namespace
+
+Rehearsal::Rehearsal(ClusterConfig config, RehearsalOptions options,
+                     const TerminationSignal& termination, ProgressDisplay& progress)
+    : options_(std::move(options)),
+      termination_(termination),
+      progress_(progress),
+      clock_offsets_(draw_clock_offsets(config.rig, options_)),
+      cluster_(std::move(config), {.clock_offsets = clock_offsets_}),
+      client_(cluster_.get_config()),
+      workload_(get_rig(), options_.seed),
+      load_generator_(cluster_.get_config(), options_.console_count) {}
+
+Rehearsal::~Rehearsal() {
+  cluster_.stop_all_nodes();
+  cluster_.remove_markers();
+}
+
+void Rehearsal::start_show() {
+  cluster_.start_all_nodes();
+  wait_until_healthy();
+  reconnect_consoles();
+  start_load(kWarmUpLoad);
+  for (const auto& attempt : wait_for_replies()) exclude_from_statistics(attempt.request);
+  initial_term_ = wait_until_healthy().term;
+  leader_cpu_ = sink_cpu_ = {};
+}
+
+RehearsalResult Rehearsal::finish_show() {
+  ShowFrame last_cue_frame;
+  for (const auto& attempt : wait_for_replies()) {
+    last_cue_frame =
+        std::max(last_cue_frame, get_acknowledged_frame(attempt).value_or(ShowFrame()));
+  }
+  auto status = wait_until_healthy();
+  while (status.show_frame <= last_cue_frame + 1) {
+    sleep_for(kPollInterval);
+    status = wait_until_healthy();
+  }
+  progress_.print_event("Stopping the cluster and verifying every recorded frame");
+  cluster_.stop_all_nodes();
+
+  std::vector<TimeInterval> stalls;
+  for (const auto& [start, end] : stall_probe_.list_stalls()) stalls.emplace_back(start, end);
+  write_evidence_files(stalls);
+  const auto sink_offset = clock_offsets_.at(get_rig().get_sink().value);
+  TickSummaries ticks;
+  const auto observe_tick = [&](const ClosedTick& tick) {
+    auto& summary = ticks[tick.tick] = summarize_tick(tick, get_rig());
+    summary.nominal_start -= sink_offset;
+    evidence_.observe_tick(tick.presented_at - sink_offset, tick.records);
+  };
+  const auto report =
+      unwrap_result(verify_recording(cluster_.get_config(), {.observe_tick = observe_tick}));
+  return {.report = report,
+          .strict = options_.strict,
+          .missing_evidence = evidence_.list_missing(report),
+          .cues = compute_cue_statistics(history_.attempts, excluded_ids_, ticks, get_rig()),
+          .election_count = status.term - initial_term_,
+          .stall_duration = measure_union(stalls),
+          .real_time_priority = stall_probe_.has_real_time_priority(),
+          .players = unwrap_result(read_player_usage(cluster_)),
+          .leader_cpu_share = leader_cpu_.get_cpu_share(),
+          .sink_cpu_share = sink_cpu_.get_cpu_share()};
+}
+
+TimeInterval Rehearsal::start_load(const LoadPattern& pattern) {
+  return start_submissions(plan_load(pattern, get_rig().frame_rate.get_period(), workload_));
+}
+
+TimeInterval Rehearsal::start_submissions(std::vector<Submission> submissions) {
+  const auto first_offset = submissions.at(0).offset;
+  const auto last_offset = submissions.back().offset;
+  const auto start = load_generator_.start_load(std::move(submissions));
+  return {.start = start + first_offset, .end = start + last_offset};
+}
+
+const std::vector<ClientAttempt>& Rehearsal::wait_for_replies() {
+  while (!load_generator_.is_idle()) sleep_for(kPollInterval);
+  std::ranges::move(load_generator_.take_attempts(), std::back_inserter(history_.attempts));
+  return history_.attempts;
+}
+
+ShowFrame Rehearsal::submit_cue(const Request& cue) {
+  start_submissions({{.cues = {cue}}});
+  for (const auto& attempt : wait_for_replies()) {
+    const auto frame = get_acknowledged_frame(attempt);
+    if (frame && attempt.request.request_id == cue.request_id) return *frame;
+  }
+  throw std::runtime_error(fmt::format("{} was not acknowledged", cue.request_id));
+}
+
+void Rehearsal::reconnect_consoles() {
+  load_generator_.open_connections(options_.burst_size);
+  wait_for_replies();
+}
+
+void Rehearsal::sleep_until(LocalTime deadline) {
+  while (read_monotonic_clock() < deadline) {
+    poll_cluster();
+    if (termination_.wait_for(std::min(deadline - read_monotonic_clock(), kPollInterval))) {
+      throw RehearsalInterrupted();
+    }
+  }
+}
+
+void Rehearsal::sleep_for(Duration duration) {
+  sleep_until(read_monotonic_clock() + duration);
+}
+
+ClusterStatus Rehearsal::wait_until_healthy() {
+  const auto deadline = read_monotonic_clock() + kHealthTimeout;
+  auto status = check_health();
+  for (; !status; status = check_health()) {
+    if (read_monotonic_clock() > deadline) {
+      throw std::runtime_error(fmt::format("the cluster is not healthy after {} s: {}",
+                                           kHealthTimeout / 1s, status.error().message));
+    }
+    sleep_for(kPollInterval);
+  }
+  leader_ = status->leader.value();
+  return *status;
+}
+
+void Rehearsal::kill_node_at(NodeId node, LocalTime time) {
+  set_thread_priority(Priority::kSink);
+  sleep_until(time);
+  cluster_.kill_node(node);
+  set_thread_priority(Priority::kNormal);
+}
+
+void Rehearsal::kill_player(NodeId player) {
+  cluster_.kill_node(player);
+  sleep_for(kRecordExpiryTicks * get_rig().frame_rate.get_period());
+}
+
+void Rehearsal::poll_cluster() {
+  if (const auto exits = cluster_.reap_exited_nodes(); !exits.empty()) {
+    const auto& [node, description] = exits.front();
+    throw std::runtime_error(fmt::format("{} {}; see {}", get_rig().get_node_name(node),
+                                         description, cluster_.get_log_path(node).string()));
+  }
+  leader_cpu_.sample_process(cluster_.get_pid(leader_));
+  sink_cpu_.sample_process(cluster_.get_pid(get_rig().get_sink()));
+  if (progress_.is_status_due()) print_status();
+}
+
+void Rehearsal::print_status() {
+  const auto status = client_.get_node_status(get_rig().get_sink());
+  if (!status || !status->show_frame) return;
+  progress_.print_status(fmt::format(
+      "frame {}, leader {}, {}/{} standbys, {} acknowledgements", status->show_frame->value,
+      status->leader ? get_rig().get_node_name(*status->leader) : "none", count_standbys(*status),
+      status->surfaces.size(), load_generator_.count_acknowledgements()));
+}
+
+Result<ClusterStatus> Rehearsal::check_health() const {
+  const auto& rig = get_rig();
+  std::vector<ClusterStatus> statuses;
+  for (NodeId node; node <= rig.get_sink(); ++node) {
+    auto status = client_.get_node_status(node);
+    if (!status) return status;
+    const auto voter_count = status->healthy_voters.count();
+    const auto standby_count = count_standbys(*status);
+    if (!status->ready || !status->leader || voter_count < rig.voter_count ||
+        standby_count < rig.surfaces.size()) {
+      return make_error("{} reports ready={}, {} healthy voters and {} standbys",
+                        rig.get_node_name(node), status->ready, voter_count, standby_count);
+    }
+    statuses.push_back(*std::move(status));
+  }
+  statuses.back().leader = statuses.front().leader;
+  statuses.back().term = statuses.front().term;
+  return statuses.back();
+}
+
+/// The files hold readings of the sink's clock.
+void Rehearsal::write_evidence_files(std::vector<TimeInterval> stalls) const {
+  const auto convert_times = [this](auto&... times) {
+    ((times += clock_offsets_.at(get_rig().get_sink().value)), ...);
+  };
+  auto history = history_;
+  for (auto& attempt : history.attempts) {
+    convert_times(attempt.intended_at, attempt.sent_at, attempt.replied_at);
+  }
+  for (auto& [voters, interval] : history.cut_offs) convert_times(interval.start, interval.end);
+  for (auto& stall : stalls) convert_times(stall.start, stall.end);
+
+  const auto& directory = cluster_.get_config().directory;
+  unwrap_result(write_history_file(directory / kHistoryFileName, history, get_rig()));
+  unwrap_result(write_stalls_file(directory / kStallsFileName, stalls));
+}
+
+Result<RehearsalResult> run_rehearsal(const RehearsalOptions& options,
+                                      const TerminationSignal& termination,
+                                      ProgressDisplay& progress, const RehearsalScript& script) {
+  std::optional<TemporaryDirectory> temporary_directory;
+  const auto directory = options.keep_directory.empty()
+                             ? temporary_directory.emplace(get_temporary_parent()).get_path()
+                             : options.keep_directory;
+  const auto keep_directory = [&] {
+    if (temporary_directory) temporary_directory->release_ownership();
+    progress.print_event(fmt::format("The cluster directory is kept: {}", directory.string()));
+  };
+  progress.reset_timer();
+  const auto config = initialize_cluster(directory, options.cluster);
+  if (!config) return tl::unexpected(config.error());
+  const auto& rig = config->rig;
+  progress.print_event(
+      fmt::format("Starting {} voters, {} players for {} surfaces and a sink at {} fps{}; seed {}",
+                  rig.voter_count, rig.surfaces.size() * kSlotCount, rig.surfaces.size(),
+                  format_frame_rate(rig.frame_rate),
+                  options.clock_offsets ? ", with clock offsets" : "", options.seed));
+  try {
+    Rehearsal rehearsal(*config, options, termination, progress);
+    rehearsal.start_show();
+    auto result = script(rehearsal);
+    if (!result.has_passed() || !temporary_directory) keep_directory();
+    return result;
+  } catch (const RehearsalInterrupted&) {
+    throw;
+  } catch (const std::exception&) {
+    keep_directory();
+    throw;
+  }
+}
+
+}  // namespace cuelock

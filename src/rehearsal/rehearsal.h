@@ -1,0 +1,116 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <random>
+#include <unordered_set>
+
+#include "client/cluster_client.h"
+#include "config/initialize_cluster.h"
+#include "rehearsal/fault_evidence.h"
+#include "rehearsal/load_generator.h"
+#include "rehearsal/progress.h"
+#include "rehearsal/rehearsal_result.h"
+#include "runtime/stall_probe.h"
+#include "system/notifier.h"
+
+namespace cuelock {
+
+struct RehearsalOptions {
+  InitOptions cluster;
+  std::size_t console_count = 6;
+  /// Overrides each scenario's number of bursts or trials.
+  std::optional<std::size_t> burst_count;
+  std::size_t burst_size = 200;
+  std::uint64_t seed = std::random_device()();
+  /// Runs each node in a time namespace with its own offset of the monotonic clock.
+  bool clock_offsets = false;
+  /// Defective ticks outside host stalls fail the run.
+  bool strict = false;
+  /// The cluster directory. If empty, it is a temporary directory that is kept only on failure.
+  std::filesystem::path keep_directory;
+};
+
+/// A show on a cluster of real processes: the operations from which the demo and the benchmark
+/// scenarios are written. Times are readings of this process's monotonic clock. Every method that
+/// waits throws RehearsalInterrupted after SIGINT or SIGTERM, and std::runtime_error on a timeout
+/// or if a node has exited by itself.
+class Rehearsal {
+ public:
+  Rehearsal(ClusterConfig config, RehearsalOptions options, const TerminationSignal& termination,
+            ProgressDisplay& progress);
+  /// Stops the nodes and removes their markers.
+  ~Rehearsal();
+
+  /// Starts the nodes, opens the consoles' connections and sends unmeasured warm-up cues.
+  void start_show();
+  /// Waits for every reply, stops the nodes, writes the history and verifies the recording.
+  [[nodiscard]] RehearsalResult finish_show();
+
+  /// Returns at once, with the intended send times of the first and the last submission.
+  TimeInterval start_load(const LoadPattern& pattern);
+  /// The same for submissions in ascending order of offset.
+  TimeInterval start_submissions(std::vector<Submission> submissions);
+  /// Returns every attempt so far.
+  const std::vector<ClientAttempt>& wait_for_replies();
+  /// Sends `cue`, calls `wait_for_replies` and returns the acknowledged frame.
+  [[nodiscard]] ShowFrame submit_cue(const Request& cue);
+  /// The verifier still checks `cue`.
+  void exclude_from_statistics(const Request& cue) { excluded_ids_.insert(cue.request_id); }
+  /// Spreads the consoles over the voters again, with connections for one burst.
+  void reconnect_consoles();
+
+  void sleep_until(LocalTime deadline);
+  void sleep_for(Duration duration);
+  /// Waits until every voter is healthy and every surface has a standby.
+  /// In the result, the leader and term are a voter's and the frame and surfaces the sink's.
+  ClusterStatus wait_until_healthy();
+  /// Sends SIGKILL at `time`, even if the nodes keep every core busy.
+  void kill_node_at(NodeId node, LocalTime time);
+  /// Kills `player` and waits until no status or tick can still show one of its records.
+  void kill_player(NodeId player);
+  void record_cut_off(const CutOff& cut_off) { history_.cut_offs.push_back(cut_off); }
+
+  [[nodiscard]] const RehearsalOptions& get_options() const { return options_; }
+  [[nodiscard]] const Rig& get_rig() const { return cluster_.get_config().rig; }
+  [[nodiscard]] LocalCluster& get_cluster() { return cluster_; }
+  [[nodiscard]] Workload& get_workload() { return workload_; }
+  [[nodiscard]] FaultEvidence& get_evidence() { return evidence_; }
+  [[nodiscard]] ProgressDisplay& get_progress() { return progress_; }
+
+ private:
+  void poll_cluster();
+  void print_status();
+  [[nodiscard]] Result<ClusterStatus> check_health() const;
+  void write_evidence_files(std::vector<TimeInterval> stalls) const;
+
+  const RehearsalOptions options_;
+  const TerminationSignal& termination_;
+  ProgressDisplay& progress_;
+  const std::vector<Duration> clock_offsets_;  ///< Indexed by NodeId.
+  LocalCluster cluster_;
+  const ClusterClient client_;
+  Workload workload_;
+  LoadGenerator load_generator_;
+  StallProbe stall_probe_;
+
+  ClientHistory history_{.complete = true};
+  std::unordered_set<std::string> excluded_ids_;
+  FaultEvidence evidence_;
+  /// As of the last `wait_until_healthy`.
+  NodeId leader_;
+  Term initial_term_;
+  CpuMeter leader_cpu_;
+  CpuMeter sink_cpu_;
+};
+
+/// Runs after `start_show`, and returns the result of `finish_show`.
+using RehearsalScript = std::function<RehearsalResult(Rehearsal&)>;
+
+/// Runs `script` on a new cluster. An error means that `options` are invalid.
+[[nodiscard]] Result<RehearsalResult> run_rehearsal(const RehearsalOptions& options,
+                                                    const TerminationSignal& termination,
+                                                    ProgressDisplay& progress,
+                                                    const RehearsalScript& script);
+
+}  // namespace cuelock

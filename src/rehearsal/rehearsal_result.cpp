@@ -1,0 +1,93 @@
+#include "rehearsal/rehearsal_result.h"
+
+#include "verify/report_format.h"
+
+namespace cuelock {
+namespace {
+
+using Milliseconds = std::chrono::duration<double, std::milli>;
+
+constexpr double kKibPerMib = 1024;
+
+/// Rounded down to two decimals, so that 100.00 means every cue.
+double get_on_time_percent(const CueStatistics& cues) {
+  const auto basis_points = cues.on_time_count * 10'000 / std::max<std::int64_t>(cues.cue_count, 1);
+  return static_cast<double>(basis_points) / 100;
+}
+
+Figure make_decimal_figure(std::string_view key, double value, int decimal_count) {
+  return {.key = key, .value = fmt::format("{:.{}f}", value, decimal_count)};
+}
+
+std::string format_headline_figures(const RehearsalResult& result) {
+  const auto& cues = result.cues;
+  const auto& latency = cues.acknowledgement_latency;
+  auto text = fmt::format("On time          {:.2f}% of {} measured cues; {} not acknowledged\n",
+                          get_on_time_percent(cues), cues.cue_count,
+                          cues.cue_count - cues.acknowledged_count);
+  text += fmt::format("Cue to screen    at most {:.1f} frames\n", cues.max_cue_to_screen_frames);
+  text += fmt::format("Acknowledgement  p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms\n",
+                      latency.p50 / 1.0ms, latency.p99 / 1.0ms, latency.max / 1.0ms);
+  text += fmt::format("Elections        {}\n", result.election_count);
+  text += fmt::format(
+      "Player           {:.1f} MiB peak RSS, {:.2f}% of a core apart from decoding\n",
+      static_cast<double>(result.players.peak_rss_kb) / kKibPerMib, 100 * result.players.cpu_share);
+  text += fmt::format("Leader, sink     {:.1f}% and {:.1f}% of a core\n",
+                      100 * result.leader_cpu_share, 100 * result.sink_cpu_share);
+  text += fmt::format("Host stalls      {} ms{}\n", result.stall_duration / 1ms,
+                      result.real_time_priority
+                          ? ""
+                          : ", including CPU contention (real-time priority is not permitted)");
+  return text;
+}
+
+}  // namespace
+
+Figure make_figure(std::string_view key, std::int64_t count) {
+  return {.key = key, .value = std::to_string(count)};
+}
+
+Figure make_figure(std::string_view key, Duration duration) {
+  return make_decimal_figure(key, Milliseconds(duration).count(), 1);
+}
+
+std::vector<Figure> list_figures(const RehearsalResult& result) {
+  const auto& cues = result.cues;
+  std::vector<Figure> figures{
+      make_figure("cues", cues.cue_count),
+      make_figure("unacked", cues.cue_count - cues.acknowledged_count),
+      make_decimal_figure("on_time_pct", get_on_time_percent(cues), 2),
+      make_decimal_figure("max_frames", cues.max_cue_to_screen_frames, 2),
+      make_figure("ack_p50_ms", cues.acknowledgement_latency.p50),
+      make_figure("ack_p99_ms", cues.acknowledgement_latency.p99),
+      make_figure("ack_max_ms", cues.acknowledgement_latency.max),
+      make_figure("send_p99_ms", cues.send_delay.p99),
+      make_figure("defects", result.report.ticks.defects.any),
+      make_figure("defects_no_stall", result.report.ticks.defects_outside_stalls.any),
+      make_figure("stall_ms", result.stall_duration / 1ms),
+      make_figure("elections", result.election_count),
+      make_decimal_figure("player_rss_mb",
+                          static_cast<double>(result.players.peak_rss_kb) / kKibPerMib, 1),
+      make_decimal_figure("player_cpu_pct", 100 * result.players.cpu_share, 2),
+      make_decimal_figure("leader_cpu_pct", 100 * result.leader_cpu_share, 1),
+      make_decimal_figure("sink_cpu_pct", 100 * result.sink_cpu_share, 1)};
+  figures.insert(figures.end(), result.scenario_figures.begin(), result.scenario_figures.end());
+  return figures;
+}
+
+std::string format_figures(const std::vector<Figure>& figures) {
+  std::string text;
+  for (const auto& [key, value] : figures) text += fmt::format(" {}={}", key, value);
+  return text;
+}
+
+std::string format_summary(const RehearsalResult& result) {
+  auto text =
+      format_report_text(result.report, result.strict) + "\n" + format_headline_figures(result);
+  for (const auto& description : result.missing_evidence) {
+    text += fmt::format("Missing evidence {}\n", description);
+  }
+  return text + fmt::format("Result           {}", result.has_passed() ? "passed" : "FAILED");
+}
+
+}  // namespace cuelock

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "rehearsal/resource_usage.h"
+#include "rehearsal/statistics.h"
+#include "verify/report.h"
+
+namespace cuelock {
+
+struct Figure {
+  std::string_view key;
+  /// A decimal number.
+  std::string value;
+};
+
+struct RehearsalResult {
+  VerificationReport report;
+  /// Whether defective ticks outside host stalls fail the run.
+  bool strict = false;
+  /// Expected effects of injected faults that the recording lacks.
+  std::vector<std::string> missing_evidence;
+  CueStatistics cues;
+  /// The increase of the Raft term, so it includes failed elections.
+  std::int64_t election_count = 0;
+  Duration stall_duration{};
+  bool real_time_priority = false;
+  PlayerUsage players;
+  double leader_cpu_share = 0;
+  double sink_cpu_share = 0;
+  std::vector<Figure> scenario_figures;
+
+  [[nodiscard]] bool has_passed() const {
+    return report.has_passed(strict) && missing_evidence.empty();
+  }
+};
+
+[[nodiscard]] Figure make_figure(std::string_view key, std::int64_t count);
+/// In milliseconds.
+[[nodiscard]] Figure make_figure(std::string_view key, Duration duration);
+/// The keys and their order are a stable interface: runs of different versions are compared by
+/// them.
+[[nodiscard]] std::vector<Figure> list_figures(const RehearsalResult& result);
+/// " key=value" for each figure.
+[[nodiscard]] std::string format_figures(const std::vector<Figure>& figures);
+
+/// One line per promise, every cause of failure, the headline figures and the result.
+[[nodiscard]] std::string format_summary(const RehearsalResult& result);
+
+}  // namespace cuelock

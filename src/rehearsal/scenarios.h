@@ -1,0 +1,25 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "rehearsal/rehearsal.h"
+
+namespace cuelock {
+
+struct Scenario {
+  /// A stable interface: runs of different versions are compared by name.
+  std::string_view name;
+  std::string_view description;
+  RehearsalResult (*run_script)(Rehearsal&) = nullptr;
+  std::size_t min_voter_count = 1;
+};
+
+[[nodiscard]] std::span<const Scenario> list_scenarios();
+
+/// The scenarios in `names`, or all of them if it is empty. Fails on an unknown or repeated name,
+/// and if a scenario needs more than `voter_count` voters.
+[[nodiscard]] Result<std::vector<Scenario>> select_scenarios(const std::vector<std::string>& names,
+                                                             std::size_t voter_count);
+
+}  // namespace cuelock

@@ -1,0 +1,118 @@
+#include "rehearsal/statistics.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+namespace cuelock {
+namespace {
+
+/// A cue is on time if it is presented within the lead plus this transit time.
+constexpr Duration kTransitAllowance = 2ms;
+
+/// The earliest times over all attempts of one cue.
+struct CueTimes {
+  LocalTime intended_at = kDistantFuture;
+  LocalTime sent_at = kDistantFuture;
+  LocalTime acknowledged_at = kDistantFuture;
+  std::optional<ShowFrame> assigned_frame;
+};
+
+std::unordered_map<std::string, CueTimes> merge_attempts(std::span<const ClientAttempt> attempts) {
+  std::unordered_map<std::string, CueTimes> cues;
+  for (const auto& attempt : attempts) {
+    auto& cue = cues[attempt.request.request_id];
+    cue.intended_at = std::min(cue.intended_at, attempt.intended_at);
+    cue.sent_at = std::min(cue.sent_at, attempt.sent_at);
+    if (const auto frame = get_acknowledged_frame(attempt)) {
+      cue.acknowledged_at = std::min(cue.acknowledged_at, attempt.replied_at);
+      cue.assigned_frame = frame;
+    }
+  }
+  return cues;
+}
+
+}  // namespace
+
+std::optional<ShowFrame> get_acknowledged_frame(const ClientAttempt& attempt) {
+  if (!attempt.reply || attempt.reply->status != ReplyStatus::kAcknowledged) return std::nullopt;
+  return attempt.reply->assigned_frame;
+}
+
+Percentiles compute_percentiles(std::vector<Duration> samples) {
+  if (samples.empty()) return {};
+  std::ranges::sort(samples);
+  const auto get_percentile = [&](std::size_t percent) {
+    return samples[((samples.size() * percent) - 1) / 100];
+  };
+  return {.p50 = get_percentile(50), .p99 = get_percentile(99), .max = samples.back()};
+}
+
+TickSummary summarize_tick(const ClosedTick& tick, const Rig& rig) {
+  const auto presented_count =
+      std::ranges::count(tick.records, Verdict::kPresented, &JudgedRecord::verdict);
+  return {.nominal_start = tick.presented_at - tick.lateness,
+          .defective = presented_count != std::ssize(rig.surfaces) ||
+                       tick.lateness > rig.frame_rate.get_period()};
+}
+
+CueStatistics compute_cue_statistics(std::span<const ClientAttempt> attempts,
+                                     const std::unordered_set<std::string>& excluded_ids,
+                                     const TickSummaries& ticks, const Rig& rig) {
+  const auto period = rig.frame_rate.get_period();
+  const auto limit = (rig.lead_frames * period) + kTransitAllowance;
+  CueStatistics statistics;
+  std::vector<Duration> send_delays;
+  std::map<LocalTime, Duration> burst_latencies;
+  for (const auto& [request_id, cue] : merge_attempts(attempts)) {
+    if (excluded_ids.contains(request_id)) continue;
+    ++statistics.cue_count;
+    send_delays.push_back(cue.sent_at - cue.intended_at);
+    if (!cue.assigned_frame) continue;
+
+    ++statistics.acknowledged_count;
+    auto& burst_latency = burst_latencies[cue.intended_at];
+    burst_latency = std::max(burst_latency, cue.acknowledged_at - cue.intended_at);
+    const auto tick = ticks.find(*cue.assigned_frame);
+    if (tick == ticks.end()) continue;
+
+    const auto cue_to_screen = tick->second.nominal_start - cue.intended_at;
+    statistics.max_cue_to_screen_frames = std::max(
+        statistics.max_cue_to_screen_frames, std::chrono::duration<double>(cue_to_screen) / period);
+    if (cue_to_screen <= limit && !tick->second.defective) ++statistics.on_time_count;
+  }
+  std::vector<Duration> latencies;
+  std::ranges::transform(burst_latencies, std::back_inserter(latencies),
+                         [](const auto& entry) { return entry.second; });
+  statistics.acknowledgement_latency = compute_percentiles(std::move(latencies));
+  statistics.send_delay = compute_percentiles(std::move(send_delays));
+  return statistics;
+}
+
+Duration find_longest_gap(std::span<const ClientAttempt> attempts, TimeInterval interval) {
+  std::vector<LocalTime> times{interval.start};
+  for (const auto& attempt : attempts) {
+    if (interval.contains(attempt.intended_at) && get_acknowledged_frame(attempt)) {
+      times.push_back(attempt.replied_at);
+    }
+  }
+  std::ranges::sort(times);
+  auto longest_gap = std::max(Duration::zero(), interval.end - times.back());
+  for (std::size_t index = 1; index < times.size(); ++index) {
+    longest_gap = std::max(longest_gap, times[index] - times[index - 1]);
+  }
+  return longest_gap;
+}
+
+Duration measure_union(std::vector<TimeInterval> intervals) {
+  std::ranges::sort(intervals, {}, &TimeInterval::start);
+  Duration length{};
+  LocalTime covered_until = kDistantPast;
+  for (const auto& [start, end] : intervals) {
+    if (end <= covered_until) continue;
+    length += end - std::max(start, covered_until);
+    covered_until = end;
+  }
+  return length;
+}
+
+}  // namespace cuelock

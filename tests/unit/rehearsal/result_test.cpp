@@ -1,0 +1,73 @@
+#include <gmock/gmock.h>
+
+#include "rehearsal/fault_evidence.h"
+#include "rehearsal/rehearsal_result.h"
+
+namespace cuelock {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+TEST(FaultEvidence, RequiresAMatchingRecordInTheInterval) {
+  FaultEvidence evidence;
+  evidence.expect_record("stale epoch", {.start = LocalTime(1s), .end = LocalTime(2s)},
+                         [](const auto& judged) { return judged.verdict == Verdict::kStaleEpoch; });
+  evidence.observe_tick(LocalTime(0s), {{.verdict = Verdict::kStaleEpoch}});
+  evidence.observe_tick(LocalTime(1s), {{.verdict = Verdict::kStandby}});
+  EXPECT_THAT(evidence.list_missing({}), ElementsAre("stale epoch"));
+  evidence.observe_tick(LocalTime(2s), {{.verdict = Verdict::kStaleEpoch}});
+  EXPECT_THAT(evidence.list_missing({}), IsEmpty());
+}
+
+TEST(FaultEvidence, RequiresATakeoverOfTheSurfaceInTheTickRange) {
+  FaultEvidence evidence;
+  evidence.expect_takeover("takeover", SurfaceId(1), ShowFrame(10), ShowFrame(20));
+  VerificationReport report;
+  report.ticks.takeovers = {{.surface = SurfaceId(0), .tick = ShowFrame(15)},
+                            {.surface = SurfaceId(1), .tick = ShowFrame(10)},
+                            {.surface = SurfaceId(1), .tick = ShowFrame(21)}};
+  EXPECT_THAT(evidence.list_missing(report), ElementsAre("takeover"));
+  report.ticks.takeovers.push_back({.surface = SurfaceId(1), .tick = ShowFrame(20)});
+  EXPECT_THAT(evidence.list_missing(report), IsEmpty());
+}
+
+TEST(RehearsalResult, FailsOnAViolationOrMissingEvidence) {
+  RehearsalResult result;
+  EXPECT_TRUE(result.has_passed());
+  result.report.add_violation(Check::kRequestRanTwice, "cue-1");
+  EXPECT_FALSE(result.has_passed());
+
+  result = {.missing_evidence = {"a takeover"}};
+  EXPECT_FALSE(result.has_passed());
+  EXPECT_THAT(format_summary(result), HasSubstr("Missing evidence a takeover"));
+}
+
+TEST(RehearsalResult, StrictRunFailsOnlyOnDefectsOutsideStalls) {
+  RehearsalResult result{.strict = true};
+  result.report.ticks.defects.any = 1;
+  EXPECT_TRUE(result.has_passed());
+  result.report.ticks.defects_outside_stalls.any = 1;
+  EXPECT_FALSE(result.has_passed());
+}
+
+TEST(RehearsalResult, OnTimeShareIsRoundedDown) {
+  const RehearsalResult result{.cues = {.cue_count = 100'000, .on_time_count = 99'999}};
+  EXPECT_THAT(format_figures(list_figures(result)), HasSubstr(" on_time_pct=99.99 "));
+}
+
+TEST(ExitUsage, IsParsedFromTheLastUsageLine) {
+  const auto usage = parse_exit_usage(
+      "[info] decode_cpu_ns=9 total_cpu_ns=9 uptime_ns=9 peak_rss_kb=9\n"
+      "[info] decode_cpu_ns=1 total_cpu_ns=2 uptime_ns=30000000000 peak_rss_kb=4\n");
+  ASSERT_TRUE(usage);
+  EXPECT_EQ(usage->decode_cpu_time, 1ns);
+  EXPECT_EQ(usage->total_cpu_time, 2ns);
+  EXPECT_EQ(usage->uptime, 30s);
+  EXPECT_EQ(usage->peak_rss_kb, 4);
+  EXPECT_FALSE(parse_exit_usage("[info] decode_cpu_ns=1 total_cpu_ns="));
+}
+
+}  // namespace
+}  // namespace cuelock
