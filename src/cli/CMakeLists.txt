@@ -3,6 +3,7 @@ cuelock_add_component(cli DEPENDS
   cuelock_config
   cuelock_runtime
   # Operation
+  cuelock_client
 
   # Audit
   cuelock_verify

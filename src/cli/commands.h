@@ -14,6 +14,11 @@ void add_up_command(CLI::App& program);
 void add_nodes_command(CLI::App& program);
 
 // Operation
+void add_status_command(CLI::App& program);
+void add_cue_command(CLI::App& program);
+void add_cancel_command(CLI::App& program);
+void add_surface_command(CLI::App& program);
+void add_recover_command(CLI::App& program);
 
 // Audit
 void add_verify_command(CLI::App& program);

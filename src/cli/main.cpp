@@ -22,6 +22,11 @@ ExitStatus run_program(int argument_count, char** arguments) {
   add_nodes_command(program);
 
   // Operation
+  add_status_command(program);
+  add_cue_command(program);
+  add_cancel_command(program);
+  add_surface_command(program);
+  add_recover_command(program);
 
   // Audit
   add_verify_command(program);

@@ -22,6 +22,8 @@ inline constexpr std::string_view kStatusPath = "/v1/status";
 
 inline constexpr std::size_t kMaxHeaderBytes = 16UL << 10;
 inline constexpr std::size_t kMaxBodyBytes = 16UL << 20;
+/// The body of a GET or of a refused request is read up to this size, to keep the connection open.
+inline constexpr std::size_t kMaxIgnoredBodyBytes = 16UL << 10;
 /// The sum over all bodies that are partly received.
 inline constexpr std::size_t kMaxBufferedBodyBytes = 256UL << 20;
 /// Cues in one array.

@@ -23,9 +23,6 @@ using boost::system::error_code;
 namespace {
 
 constexpr unsigned kContinueStatus = 100;
-/// A refused request with a body up to this size is read in full, which keeps its connection
-/// usable.
-constexpr std::size_t kMaxRefusedBodyBytes = 16UL << 10;
 constexpr auto kNoExpiry = boost::asio::steady_timer::time_point::max();
 
 HttpResponse make_parse_error_response(error_code error) {
@@ -207,14 +204,15 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     route_ = context_.router.find_route(request.method_string(), request.target(), access);
     if (parser_->is_done()) return;
 
+    const bool has_large_body =
+        parser_->content_length().value_or(kMaxBodyBytes) > kMaxIgnoredBodyBytes;
+    if (has_large_body && route_ == Route::kStatus) {
+      route_ = tl::unexpected(make_refusal_response(413, "too_large", "GET takes no body."));
+    }
     const bool expects_continue =
         boost::beast::iequals(request[http::field::expect], "100-continue");
-    if (route_) {
-      if (expects_continue) reserve_response()({kContinueStatus});
-    } else if (expects_continue ||
-               parser_->content_length().value_or(kMaxBodyBytes) > kMaxRefusedBodyBytes) {
-      abort_request(route_.error());
-    }
+    if (route_ && expects_continue) reserve_response()({kContinueStatus});
+    if (!route_ && (expects_continue || has_large_body)) abort_request(route_.error());
   }
 
   void finish_request() {

@@ -15,22 +15,44 @@ constexpr std::size_t kMaxQuotedBytes = 160;
 const boost::json::value kNull;
 const boost::json::array kEmptyArray;
 
-}  // namespace
+std::string_view skip_byte_order_mark(std::string_view text) {
+  return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
 
-Result<boost::json::value> parse_json(std::string_view text, boost::json::storage_ptr storage) {
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  boost::json::parser parser({}, {.max_depth = kMaxJsonDepth});
-  parser.reset(std::move(storage));
-  boost::json::error_code error;
-  const auto prefix = text.substr(0, parser.write(text, error));
-  if (!error) return parser.release();
-
+/// `prefix` is the text before the error.
+tl::unexpected<Error> make_syntax_error(std::string_view prefix, boost::json::error_code error) {
   const auto line = std::ranges::count(prefix, '\n') + 1;
   const auto line_start = prefix.rfind('\n') + 1;
   return make_error("invalid JSON at line {}, column {}: {}", line, prefix.size() - line_start + 1,
                     error == boost::json::error::too_deep
                         ? fmt::format("nesting exceeds {} levels", kMaxJsonDepth)
                         : error.message());
+}
+
+}  // namespace
+
+Result<boost::json::value> parse_json(std::string_view text, boost::json::storage_ptr storage) {
+  text = skip_byte_order_mark(text);
+  boost::json::parser parser({}, {.max_depth = kMaxJsonDepth});
+  parser.reset(std::move(storage));
+  boost::json::error_code error;
+  const auto offset = parser.write(text, error);
+  if (error) return make_syntax_error(text.substr(0, offset), error);
+  return parser.release();
+}
+
+Result<boost::json::array> parse_json_sequence(std::string_view text) {
+  text = skip_byte_order_mark(text);
+  boost::json::parser parser(
+      {}, {.max_depth = kMaxJsonDepth, .allow_comments = true, .allow_trailing_commas = true});
+  boost::json::array documents;
+  for (std::size_t offset = 0; offset < text.size(); parser.reset()) {
+    boost::json::error_code error;
+    offset += parser.write_some(text.substr(offset), error);
+    if (error) return make_syntax_error(text.substr(0, offset), error);
+    documents.push_back(parser.release());
+  }
+  return documents;
 }
 
 std::string describe_json(const boost::json::value& value) {

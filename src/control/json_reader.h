@@ -19,6 +19,9 @@ inline constexpr std::size_t kMaxJsonDepth = 16;
 [[nodiscard]] Result<boost::json::value> parse_json(std::string_view text,
                                                     boost::json::storage_ptr storage = {});
 
+/// Parses a file written by hand: any number of documents, with comments and trailing commas.
+[[nodiscard]] Result<boost::json::array> parse_json_sequence(std::string_view text);
+
 /// A description of `value` of bounded length, for an error message.
 [[nodiscard]] std::string describe_json(const boost::json::value& value);
 

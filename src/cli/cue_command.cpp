@@ -1,0 +1,102 @@
+#include <boost/json/value_from.hpp>
+
+#include "cli/commands.h"
+#include "cli/submission.h"
+#include "client/cue_file.h"
+
+namespace cuelock {
+namespace {
+
+constexpr const char* kExamples = R"(Examples:
+  cuelock cue play asset-3 --surfaces surface-0,surface-1 --layer 0 --loop
+  cuelock cue fade 0 --duration-frames 120 --surfaces all
+  cuelock cue seek 300 --surfaces surface-0 --delay-frames 60
+  cuelock cue stop --surfaces all --at-frame 216000 --request-id encore-end
+  cuelock cue --file cues.json)";
+
+struct CueOptions {
+  SubmissionOptions submission;
+  std::filesystem::path file;
+  /// The fields of the one action given on the command line.
+  boost::json::object action{{"layer", 0}};
+};
+
+Result<ExitStatus> run_cue(CueOptions options) {
+  if (options.action.contains("type") != options.file.empty()) {
+    return make_error("cue needs either an action or --file\n{}", kExamples);
+  }
+  if (options.file.empty()) {
+    options.submission.fields["actions"].emplace_array().emplace_back(options.action);
+    return submit_fields(options.submission);
+  }
+  return submit_requests(options.submission, [&](const NameIndex& names) {
+    return read_cue_file(options.file == "-" ? "/dev/stdin" : options.file,
+                         options.submission.fields, names);
+  });
+}
+
+CLI::App& add_action(CLI::App& parent, boost::json::object& action, const std::string& type,
+                     const std::string& description) {
+  CLI::App& command = *parent.add_subcommand(type, description);
+  command.callback([&action, type] { action["type"] = type; });
+  command.fallthrough();
+  command.footer(fmt::format("The options of `cuelock cue --help` also apply.\n\n{}", kExamples));
+  const auto set_surfaces = [&action](const std::vector<std::string>& names) {
+    const bool is_all = names.size() == 1 && names.front() == "all";
+    action["surfaces"] = is_all ? boost::json::value("all") : boost::json::value_from(names);
+  };
+  command
+      .add_option_function<std::vector<std::string>>("--surfaces", set_surfaces,
+                                                     "Comma-separated surface names, or all")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->required();
+  add_field_option<std::int64_t>(command, "--layer", action, "layer", "0 to 15 (default: 0)");
+  return command;
+}
+
+void add_actions(CLI::App& command, boost::json::object& action) {
+  CLI::App& play = add_action(command, action, "play", "Replace a layer with an asset");
+  add_field_option<std::string>(play, "ASSET", action, "asset", "Asset name")->required();
+  add_field_option<std::int64_t>(play, "--position-frames", action, "position_frames",
+                                 "First media frame (default: 0)");
+  play.add_flag_callback("--loop", [&action] { action["loop"] = true; }, "Repeat the asset");
+
+  add_action(command, action, "stop", "Empty a layer");
+  add_action(command, action, "pause", "Freeze a layer");
+  add_action(command, action, "resume", "Continue a paused layer");
+
+  CLI::App& seek = add_action(command, action, "seek", "Move a layer to a media frame");
+  add_field_option<std::int64_t>(seek, "POSITION_FRAMES", action, "position_frames", "Media frame")
+      ->required();
+
+  CLI::App& fade = add_action(command, action, "fade", "Change the opacity of a layer");
+  add_field_option<double>(fade, "OPACITY", action, "opacity", "Final opacity, 0 to 1")->required();
+  add_field_option<std::int64_t>(fade, "--duration-frames", action, "duration_frames",
+                                 "Length of the fade; 0 is immediate")
+      ->required();
+}
+
+}  // namespace
+
+void add_cue_command(CLI::App& program) {
+  auto options = std::make_shared<CueOptions>();
+  CLI::App& command = add_command(program, "cue", "Send a cue and print its assigned frame",
+                                  [options] { return run_cue(*options); });
+  command.require_subcommand(0, 1)->footer(kExamples);
+  add_submission_options(command, options->submission);
+  auto& fields = options->submission.fields;
+  add_field_option<std::int64_t>(command, "--at-frame", fields, "at_frame",
+                                 "Run at this show frame");
+  add_field_option<std::int64_t>(command, "--delay-frames", fields, "delay_frames",
+                                 "Run this many frames after the cue is received");
+  add_field_option<std::int64_t>(command, "--max-delay-frames", fields, "max_delay_frames",
+                                 "Refuse rather than defer by more than this (default: 60)");
+  command
+      .add_option("--file", options->file,
+                  "Send the cues in a JSON or JSON Lines file; - is standard input")
+      ->type_name("FILE");
+  add_actions(command, options->action);
+}
+
+}  // namespace cuelock

@@ -1,0 +1,79 @@
+#include "cli/commands.h"
+#include "client/cluster_client.h"
+
+namespace cuelock {
+namespace {
+
+/// A voter permits a forced election for 5 s.
+constexpr Duration kElectionTimeout = 6s;
+
+constexpr const char* kRisk =
+    R"(Forced recovery lets a majority of voters elect a leader although their disks may be out of
+date. Acknowledged cues that are stored only on the missing voters are then lost, and if those
+voters are still running, two leaders can exist. First try to start or reconnect every voter.
+If that is impossible, make sure that the missing voters are stopped, then run:
+
+  cuelock recover --force)";
+
+struct RecoverOptions {
+  std::filesystem::path directory;
+  bool force = false;
+};
+
+Result<ExitStatus> run_recover(const RecoverOptions& options) {
+  if (!options.force) return make_error("recover needs --force\n{}", kRisk);
+  const auto config = load_cluster_config(options.directory);
+  if (!config) return tl::unexpected(config.error());
+  const auto& rig = config->rig;
+  const ClusterClient client(*config);
+
+  std::vector<NodeId> reachable_voters;
+  for (const auto voter : rig.list_nodes(Role::kVoter)) {
+    const auto status = client.get_node_status(voter);
+    if (!status) {
+      fmt::print("{}: {}\n", rig.get_node_name(voter), status.error().message);
+    } else if (const auto leader = status->leader) {
+      fmt::print("{} is the leader; no recovery is needed.\n", rig.get_node_name(*leader));
+      return ExitStatus::kSuccess;
+    } else {
+      reachable_voters.push_back(voter);
+    }
+  }
+  if (reachable_voters.size() <= rig.voter_count / 2) {
+    print_error(fmt::format(
+        "{} of {} voters are reachable; recovery needs a majority. Start more voters, with empty "
+        "data directories if their disks are lost.",
+        reachable_voters.size(), rig.voter_count));
+    return ExitStatus::kFailure;
+  }
+  for (const auto voter : reachable_voters) {
+    const auto result = client.force_recovery(voter);
+    fmt::print("{}: {}\n", rig.get_node_name(voter),
+               result ? "forced election permitted" : result.error().message);
+  }
+  const auto elected = client.wait_until(
+      [](const ClusterStatus& status) { return status.leader.has_value(); }, kElectionTimeout);
+  if (!elected) {
+    print_error(fmt::format(
+        "no leader was elected within {} s. Recovery needs a running sink, and a cue log on the "
+        "sink or on one voter; see `cuelock status`.",
+        kElectionTimeout / 1s));
+    return ExitStatus::kFailure;
+  }
+  fmt::print("{} is the leader.\n", rig.get_node_name(elected->status.leader.value_or(NodeId())));
+  return ExitStatus::kSuccess;
+}
+
+}  // namespace
+
+void add_recover_command(CLI::App& program) {
+  auto options = std::make_shared<RecoverOptions>();
+  CLI::App& command =
+      add_command(program, "recover", "Force an election when lost voters cannot be restarted",
+                  [options] { return run_recover(*options); });
+  add_cluster_option(command, options->directory);
+  command.add_flag("--force", options->force, "Accept the risk described below");
+  command.footer(kRisk);
+}
+
+}  // namespace cuelock

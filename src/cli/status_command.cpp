@@ -1,0 +1,74 @@
+#include <boost/json/serialize.hpp>
+
+#include "cli/commands.h"
+#include "client/cluster_client.h"
+#include "client/report_format.h"
+#include "control/status_json.h"
+
+namespace cuelock {
+namespace {
+
+constexpr int kMaxTimeoutSeconds = 86'400;
+
+struct StatusOptions {
+  std::filesystem::path directory;
+  bool json = false;
+  std::string node_name;
+  std::string wait_condition;
+  int timeout_seconds = 30;
+};
+
+Result<NodeStatus> fetch_status(const ClusterClient& client, std::optional<NodeId> node,
+                                const StatusOptions& options) {
+  if (node) {
+    return client.get_node_status(*node).map(
+        [id = *node](const ClusterStatus& status) { return NodeStatus{id, status}; });
+  }
+  if (options.wait_condition.empty()) return client.get_status();
+  return client.wait_until(
+      options.wait_condition == "ready" ? &ClusterStatus::ready : &ClusterStatus::redundant,
+      std::chrono::seconds(options.timeout_seconds));
+}
+
+Result<ExitStatus> run_status(const StatusOptions& options) {
+  const auto config = load_cluster_config(options.directory);
+  if (!config) return tl::unexpected(config.error());
+  const auto& rig = config->rig;
+  const auto node = config->find_node(options.node_name);
+  if (!options.node_name.empty() && (!node || rig.get_role(*node) == Role::kPlayer)) {
+    return make_error("--node is \"{}\"; it must be sink, or voter-0 to voter-{}",
+                      options.node_name, rig.voter_count - 1);
+  }
+  const auto report = fetch_status(ClusterClient(*config), node, options);
+  if (!report) {
+    print_error(report.error().message);
+    return ExitStatus::kFailure;
+  }
+  fmt::print("{}", options.json ? serialize(encode_status(report->status, report->node, rig)) + "\n"
+                                : format_status(report->status, report->node, rig));
+  return ExitStatus::kSuccess;
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& program) {
+  auto options = std::make_shared<StatusOptions>();
+  CLI::App& command = add_command(program, "status", "Show the leader, the surfaces and any alarms",
+                                  [options] { return run_status(*options); });
+  add_cluster_option(command, options->directory);
+  add_json_flag(command, options->json);
+  command.add_option("--node", options->node_name, "Ask this voter, or sink")->type_name("NAME");
+  command.add_option("--wait", options->wait_condition, "First wait for this condition")
+      ->check(CLI::IsMember({"ready", "redundant"}))
+      ->excludes("--node");
+  command.add_option("--timeout", options->timeout_seconds, "Seconds after which --wait fails")
+      ->check(CLI::Range(0, kMaxTimeoutSeconds))
+      ->capture_default_str()
+      ->needs("--wait");
+  command.footer(R"(Examples:
+  cuelock status --cluster arena
+  cuelock status --node sink --json
+  cuelock status --wait redundant --timeout 10)");
+}
+
+}  // namespace cuelock

@@ -1,0 +1,52 @@
+#pragma once
+
+// The parts shared by the commands that send requests: cue, cancel and surface.
+
+#include <boost/json/object.hpp>
+#include <boost/lexical_cast/try_lexical_convert.hpp>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+#include "control/name_index.h"
+#include "model/request.h"
+
+namespace cuelock {
+
+struct SubmissionOptions {
+  std::filesystem::path directory;
+  bool json = false;
+  /// Request fields given on the command line.
+  boost::json::object fields;
+};
+
+/// Adds an option whose value is stored as `fields[key]`.
+template <typename Value>
+CLI::Option* add_field_option(CLI::App& command, const std::string& name,
+                              boost::json::object& fields, std::string_view key,
+                              const std::string& description) {
+  const auto set_field = [&fields, key, name](const std::string& text) {
+    // CLI11's own conversion would read the frame number 0100 as octal.
+    Value value{};
+    if (!boost::conversion::try_lexical_convert(text, value)) {
+      throw CLI::ConversionError(text, name);
+    }
+    fields[key] = value;
+  };
+  return command.add_option_function<std::string>(name, set_field, description)
+      ->type_name(std::is_arithmetic_v<Value> ? "NUMBER" : "TEXT");
+}
+
+/// --cluster, --json, --request-id and --console.
+void add_submission_options(CLI::App& command, SubmissionOptions& options);
+
+using RequestSource = std::function<Result<std::vector<Request>>(const NameIndex&)>;
+
+/// Sends one request or several cues, and prints one line per reply.
+[[nodiscard]] Result<ExitStatus> submit_requests(const SubmissionOptions& options,
+                                                 const RequestSource& make_requests);
+/// Sends the request that `options.fields` describes.
+[[nodiscard]] Result<ExitStatus> submit_fields(const SubmissionOptions& options);
+
+}  // namespace cuelock

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+
+#include "model/reply.h"
+#include "model/status.h"
+
+namespace cuelock {
+
+/// One line for an operator, without a line break.
+[[nodiscard]] std::string format_reply(const Reply& reply, const Rig& rig);
+
+/// A table of surfaces, then a summary and the alarms, which thus stay visible in a terminal.
+[[nodiscard]] std::string format_status(const ClusterStatus& status, NodeId node, const Rig& rig);
+
+}  // namespace cuelock

@@ -1,0 +1,154 @@
+#include "client/cluster_client.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <future>
+#include <mutex>
+
+#include "control/fixtures.h"
+#include "control/http_server.h"
+
+namespace cuelock {
+namespace {
+
+using testing::ElementsAre;
+using testing::Eq;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using ReplyMap = std::map<std::string, Reply>;
+
+/// A real HTTP server with fixed answers. Like a stalled process, it accepts connections but does
+/// not answer before start_answering.
+class FakeNode {
+ public:
+  FakeNode(const Rig& rig, NodeId node, ClusterStatus status, ReplyMap replies)
+      : status_(std::move(status)),
+        replies_(std::move(replies)),
+        server_(rig, node,
+                {.host = "127.0.0.1",
+                 .operator_token = "operator",
+                 .on_thread_start = [started = start_.get_future().share()] { started.wait(); },
+                 .on_input = [this] { answer_input(); }}) {}
+
+  void start_answering() { start_.set_value(); }
+  [[nodiscard]] std::uint16_t get_port() const { return server_.get_port(); }
+
+  /// The request ids received, and "recover" for each forced recovery.
+  std::vector<std::string> get_history() {
+    const std::scoped_lock lock(mutex_);
+    return history_;
+  }
+
+ private:
+  void answer_input() {
+    const std::scoped_lock lock(mutex_);
+    const auto input = server_.take_input();
+    if (input.status_requested) server_.deliver_status(status_);
+    if (input.recovery_requested) history_.emplace_back("recover");
+    for (const auto& attempt : input.attempts) {
+      history_.push_back(attempt.request.request_id);
+      server_.deliver_replies({{attempt.id, replies_.at(attempt.request.request_id)}});
+    }
+  }
+
+  ClusterStatus status_;
+  ReplyMap replies_;
+  std::promise<void> start_;
+  std::mutex mutex_;
+  std::vector<std::string> history_;
+  HttpServer server_;
+};
+
+class ClusterClientTest : public testing::Test {
+ public:
+  FakeNode& add_stalled_node(std::size_t index, const ReplyMap& replies = {}) {
+    auto& node = nodes.emplace_back(config.rig, NodeId(index), status, replies);
+    config.nodes.at(index).http_port = node.get_port();
+    return node;
+  }
+
+  FakeNode& add_node(std::size_t index, const ReplyMap& replies = {}) {
+    auto& node = add_stalled_node(index, replies);
+    node.start_answering();
+    return node;
+  }
+
+  [[nodiscard]] Result<Reply> submit_to_each_voter_once() const {
+    return client.submit_request(make_stop_cue("a"), 0s);
+  }
+
+  /// A node that was not added has port 0, on which nothing can listen.
+  ClusterConfig config{.rig = make_control_rig(),
+                       .nodes = std::vector<NodeConfig>(4, {.host = "127.0.0.1"}),
+                       .operator_token = "operator"};
+  ClusterStatus status = make_healthy_status(config.rig);
+  std::deque<FakeNode> nodes;
+  const ClusterClient client{config};
+};
+
+TEST_F(ClusterClientTest, SkipsStalledAndStoppedVoters) {
+  auto& stalled = add_stalled_node(0);
+  add_node(2, {{"a", make_acknowledgement()}});
+  EXPECT_EQ(client.submit_request(make_stop_cue("a")), make_acknowledgement());
+  stalled.start_answering();
+  EXPECT_TRUE(client.get_node_status(NodeId(0)));
+  EXPECT_THAT(stalled.get_history(), IsEmpty());
+}
+
+TEST_F(ClusterClientTest, RetriesOnlyUndecidedCues) {
+  const auto acknowledged = make_acknowledgement();
+  const auto too_late = make_refusal(RefusalReason::kTooLate);
+  const Reply surface_unconfirmed{.failed_surfaces = {SurfaceId(0)}};
+  add_node(0, {{"a", acknowledged},
+               {"b", too_late},
+               {"c", Reply()},
+               {"d", make_refusal(RefusalReason::kNoQuorum)},
+               {"e", surface_unconfirmed}});
+  auto& second = add_node(1, {{"c", too_late}, {"d", acknowledged}});
+  std::vector<Request> cues;
+  for (const auto* request_id : {"a", "b", "c", "d", "e"})
+    cues.push_back(make_stop_cue(request_id));
+  EXPECT_THAT(client.submit_cues(cues), ElementsAre(Eq(acknowledged), Eq(too_late), Eq(too_late),
+                                                    Eq(acknowledged), Eq(surface_unconfirmed)));
+  EXPECT_THAT(second.get_history(), ElementsAre("c", "d"));
+}
+
+TEST_F(ClusterClientTest, ReportsANonFinalRefusalOnlyIfNoAttemptMayHaveRun) {
+  add_node(1, {{"a", make_refusal(RefusalReason::kNoQuorum)}});
+  EXPECT_EQ(submit_to_each_voter_once(), make_refusal(RefusalReason::kNoQuorum));
+  add_node(0, {{"a", Reply{.status = ReplyStatus::kUnconfirmed}}});
+  EXPECT_EQ(submit_to_each_voter_once().value().status, ReplyStatus::kUnconfirmed);
+}
+
+TEST_F(ClusterClientTest, ReportsAStoppedClusterAndAWrongToken) {
+  EXPECT_THAT(get_error_message(submit_to_each_voter_once()), HasSubstr("no voter is reachable"));
+  EXPECT_THAT(get_error_message(client.get_status()), HasSubstr("sink: no response from"));
+  add_node(0);
+  config.operator_token = "wrong";
+  EXPECT_THAT(get_error_message(submit_to_each_voter_once()), HasSubstr("operator.token"));
+  EXPECT_THAT(get_error_message(client.force_recovery(NodeId(0))), HasSubstr("HTTP 401"));
+}
+
+TEST_F(ClusterClientTest, PrefersTheStatusOfAVoterWithALeader) {
+  status.leader.reset();
+  status.ready = false;
+  add_node(0);
+  EXPECT_EQ(client.get_status().value().node, NodeId(0));
+  EXPECT_THAT(get_error_message(client.wait_until(&ClusterStatus::ready, 0s)),
+              HasSubstr("voter-0 knows no leader"));
+  status = make_healthy_status(config.rig);
+  add_node(2);
+  EXPECT_EQ(client.wait_until(&ClusterStatus::ready, 30s).value().node, NodeId(2));
+}
+
+TEST_F(ClusterClientTest, SendsRecoveryAndCancelToTheirPaths) {
+  auto& node = add_node(0, {{"a", make_acknowledgement()}});
+  EXPECT_TRUE(client.force_recovery(NodeId(0)));
+  EXPECT_EQ(client.submit_request({.request_id = "a", .command = Cancel{"b"}}),
+            make_acknowledgement());
+  EXPECT_THAT(node.get_history(), ElementsAre("recover", "a"));
+}
+
+}  // namespace
+}  // namespace cuelock

@@ -1,0 +1,46 @@
+#include "client/report_format.h"
+
+#include <gmock/gmock.h>
+
+#include "control/fixtures.h"
+
+namespace cuelock {
+namespace {
+
+using testing::StartsWith;
+
+TEST(ReportFormat, ReportsDeferralsSkippedSurfacesAndRefusals) {
+  const auto rig = make_control_rig();
+  auto reply = make_acknowledgement();
+  EXPECT_EQ(format_reply(reply, rig), "acknowledged for frame 4023");
+  reply.assigned_frame = ShowFrame(4025);
+  reply.skipped_surfaces = {SurfaceId(7)};
+  EXPECT_EQ(format_reply(reply, rig),
+            "acknowledged for frame 4025, deferred from 4023; out of service: surface-7");
+  EXPECT_THAT(format_reply(make_refusal(RefusalReason::kTooLate), rig),
+              StartsWith("refused (too_late). No frame"));
+}
+
+TEST(ReportFormat, PrintsSurfacesThenSummaryThenAlarms) {
+  auto rig = make_control_rig();
+  rig.surfaces.resize(3);
+  auto status = make_healthy_status(rig);
+  status.surfaces[1].standby.reset();
+  status.out_of_service = {SurfaceId(2)};
+  status.derive_readiness(rig, true);
+  EXPECT_THAT(format_status(status, NodeId(0), rig),
+              StartsWith("SURFACE      ON AIR       STANDBY        EPOCH  STATE\n"
+                         "surface-0    surface-0-a  surface-0-b        1  ok\n"
+                         "surface-1    surface-1-a  none               1  NO STANDBY\n"
+                         "surface-2    surface-2-a  surface-2-b        1  out of service\n"
+                         "\n"
+                         "Cluster     ready, NOT REDUNDANT\n"
+                         "Leader      voter-2 (3 of 3 voters healthy)\n"
+                         "Show frame  4020 at 60 fps\n"
+                         "Source      voter-0 (follower)\n"
+                         "\n"
+                         "ALARM no_standby: No standby is ready for surface-1."));
+}
+
+}  // namespace
+}  // namespace cuelock

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include "model/reply.h"
+#include "model/request.h"
+#include "model/status.h"
+
+namespace cuelock {
+
+/// 3 voters, 48 surfaces and 4 assets of 600 frames.
+inline Rig make_control_rig() {
+  Rig rig{.voter_count = 3};
+  for (int index = 0; index < 48; ++index)
+    rig.surfaces.push_back({fmt::format("surface-{}", index)});
+  for (int index = 0; index < 4; ++index)
+    rig.assets.push_back({fmt::format("asset-{}", index), 600});
+  return rig;
+}
+
+/// As an admitted voter reports it while voter-2 leads.
+inline ClusterStatus make_healthy_status(const Rig& rig) {
+  ClusterStatus status{.presenting = true,
+                       .leader = NodeId(2),
+                       .healthy_voters = 0b111,
+                       .standing = Standing::kAdmitted,
+                       .show_frame = ShowFrame(4020)};
+  for (const auto surface : rig.get_all_surfaces().to_vector()) {
+    status.surfaces.push_back({.epoch = Epoch(1),
+                               .on_air = rig.get_player(surface, 0),
+                               .standby = rig.get_player(surface, 1)});
+  }
+  status.derive_readiness(rig, true);
+  return status;
+}
+
+inline Reply make_acknowledgement() {
+  return {.status = ReplyStatus::kAcknowledged,
+          .log_index = LogIndex(812),
+          .received_frame = ShowFrame(4020),
+          .requested_frame = ShowFrame(4023),
+          .assigned_frame = ShowFrame(4023)};
+}
+
+inline Reply make_refusal(RefusalReason reason) {
+  return {.status = ReplyStatus::kRefused, .reason = reason};
+}
+
+inline Request make_stop_cue(const std::string& request_id) {
+  return {.request_id = request_id,
+          .command = Cue{{{.type = ActionType::kStop, .surfaces = {SurfaceId(0)}}}}};
+}
+
+template <typename Value>
+std::string get_error_message(const Result<Value>& result) {
+  return result ? "no error" : result.error().message;
+}
+
+}  // namespace cuelock

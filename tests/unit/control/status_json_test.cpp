@@ -1,0 +1,106 @@
+#include "control/status_json.h"
+
+#include <gmock/gmock.h>
+
+#include "control/alarms.h"
+#include "control/fixtures.h"
+#include "control/json_reader.h"
+
+namespace cuelock {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::HasSubstr;
+
+class StatusJson : public testing::Test {
+ public:
+  const Rig rig = make_control_rig();
+  const NodeId voter{0};
+  ClusterStatus status = make_healthy_status(rig);
+};
+
+auto match_alarm(std::string_view code, const std::string& message_part) {
+  return FieldsAre(code, HasSubstr(message_part));
+}
+
+TEST_F(StatusJson, EncodesAHealthyCluster) {
+  auto json = encode_status(status, voter, rig);
+  json.at("surfaces").as_array().resize(1);
+  EXPECT_EQ(json, parse_json(R"({"node": "voter-0", "ready": true, "redundant": true,
+      "muted": false, "presenting": true, "leader": "voter-2", "show_frame": 4020,
+      "clock_error_ns": 0, "term": 0, "last_index": 0, "release_index": 0,
+      "frame_log_failing": false, "state": "follower", "standing": "admitted",
+      "healthy_voters": ["voter-0", "voter-1", "voter-2"], "alarms": [],
+      "surfaces": [{"name": "surface-0", "epoch": 1, "on_air": "surface-0-a",
+                    "standby": "surface-0-b", "takeover_frame": 0, "dark": false,
+                    "in_service": true, "content_differs": false}]})")
+                      .value());
+  EXPECT_EQ(get_voter_state(status, NodeId(2)), "leader");
+}
+
+TEST_F(StatusJson, RoundTripsHealthyAndDegradedClusters) {
+  ClusterStatus degraded{.frame_log_failing = true,
+                         .healthy_voters = 0b010,
+                         .standing = Standing::kUnverified,
+                         .term = Term(1LL << 40),
+                         .last_index = LogIndex(9),
+                         .release_index = LogIndex(7),
+                         .clock_error = 3us,
+                         .out_of_service = {SurfaceId(5)},
+                         .surfaces = status.surfaces};
+  degraded.surfaces[3] = {.takeover_frame = ShowFrame(8), .dark = true, .content_differs = true};
+  for (const auto& original : {status, degraded}) {
+    const auto json = encode_status(original, voter, rig);
+    const auto decoded = decode_status(json, NameIndex(rig)).value();
+    EXPECT_EQ(decoded.surfaces, original.surfaces);
+    EXPECT_EQ(decoded.out_of_service, original.out_of_service);
+    EXPECT_EQ(encode_status(decoded, voter, rig), json);
+  }
+}
+
+TEST_F(StatusJson, RejectsTheStatusOfAnotherRig) {
+  auto other_rig = rig;
+  other_rig.surfaces.pop_back();
+  const auto decoded = decode_status(encode_status(status, voter, rig), NameIndex(other_rig));
+  EXPECT_THAT(get_error_message(decoded), HasSubstr("surfaces[47].name"));
+}
+
+TEST_F(StatusJson, SuggestsRecoveryOnlyOnARecoveringVoterWithoutALeader) {
+  status.standing = Standing::kEmpty;
+  status.healthy_voters = 0b110;
+  EXPECT_EQ(get_voter_state(status, voter), "recovering");
+  EXPECT_THAT(list_alarms(status, voter, rig),
+              ElementsAre(match_alarm("voter_unhealthy", ": voter-0.")));
+  status.leader.reset();
+  EXPECT_THAT(list_alarms(status, voter, rig),
+              ElementsAre(match_alarm("no_quorum", "cuelock recover")));
+  status.standing = Standing::kAdmitted;
+  EXPECT_THAT(list_alarms(status, voter, rig),
+              ElementsAre(FieldsAre("no_quorum", Not(HasSubstr("recover")))));
+}
+
+TEST_F(StatusJson, RaisesAlarmsForSurfacesInService) {
+  status.surfaces[1] = status.surfaces[2] = {.dark = true};
+  status.out_of_service = {SurfaceId(2)};
+  status.surfaces[3].content_differs = true;
+  status.surfaces[4].standby.reset();
+  status.frame_log_failing = true;
+  EXPECT_THAT(list_alarms(status, voter, rig),
+              ElementsAre(match_alarm("surface_dark", "for surface-1."),
+                          match_alarm("content_differs", "surface-3"),
+                          match_alarm("no_standby", "for surface-4."),
+                          match_alarm("frame_log_failing", "disk")));
+}
+
+TEST_F(StatusJson, SuppressesSurfaceAlarmsWithoutTheSink) {
+  status.presenting = false;
+  status.surfaces[1] = {.dark = true};
+  EXPECT_THAT(list_alarms(status, voter, rig),
+              ElementsAre(match_alarm("sink_unreachable", "voter-0")));
+  EXPECT_THAT(list_alarms(status, rig.get_sink(), rig),
+              ElementsAre(match_alarm("sink_not_presenting", "voters")));
+}
+
+}  // namespace
+}  // namespace cuelock
