@@ -51,6 +51,9 @@ void Player::handle_update(NodeId source, const FeedUpdate& update) {
   announced_release_ = std::max(announced_release_, update.release);
   adopt_release(update.release);
   adopt_release(announced_release_);
+  if (release_ == announced_release_ && !std::exchange(caught_up_, true)) {
+    context_.record_event("player_caught_up");
+  }
   if (source == context_.rig.get_sink()) next_report_time_ = context_.now;
 }
 
@@ -58,9 +61,6 @@ void Player::adopt_release(LogPosition release) {
   if (release <= release_ || !log_.contains(release)) return;
   release_ = release;
   awaiting_release_since_ = kDistantFuture;
-  if (release == announced_release_ && !std::exchange(caught_up_, true)) {
-    context_.record_event("player_caught_up");
-  }
 }
 
 void Player::poll() {

@@ -52,6 +52,17 @@ LogIndex PlayerTable::get_held_index(SurfaceId surface, LogPosition limit) const
   return std::min(held_index, limit.index);
 }
 
+SurfaceSet PlayerTable::find_unready_surfaces() const {
+  SurfaceSet unready;
+  for (SurfaceId surface; surface.value < surfaces_.size(); ++surface) {
+    if (std::ranges::none_of(surfaces_[surface.value],
+                             [&](const Process& process) { return is_ready(process); })) {
+      unready.insert(surface);
+    }
+  }
+  return unready;
+}
+
 std::vector<NodeId> PlayerTable::list_lagging_players(LogPosition limit, LogPosition release,
                                                       bool ready_only) const {
   std::vector<NodeId> players;

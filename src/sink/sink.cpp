@@ -95,6 +95,7 @@ void Sink::poll() {
 }
 
 void Sink::start_ticks() {
+  tick_start_time_ = context_.now;
   open_tick_ = get_frame_at(context_.now) + 1;
   // A fence rises by at most 2 per tick, so no earlier incarnation has leased a higher epoch.
   const bool is_first_start = clock_.to_show_time(context_.now) == ShowTime();
@@ -167,7 +168,7 @@ void Sink::release_entries() {
   const auto release = find_releasable_position(
       {context_.rig, context_.incarnation, clock_.to_show_time(context_.now),
        leader_link_.get_request(), log_, store_.get_release().index, timeline_.get_unreleased(),
-       players_, switcher_.get_dark_surfaces()});
+       players_, get_dark_surfaces()});
   if (!release) return;
   store_.write_marker(*release, open_tick_ - 1);
   follow_log();
@@ -197,7 +198,7 @@ void Sink::report_to_voters() {
       {request.round, context_.incarnation, clock_.get_bound().era, presenting_, release,
        has_current_release() ? confirmations_.get_outcome(request.decided_index, release.index)
                              : Outcome(),
-       switcher_.get_dark_surfaces()});
+       get_dark_surfaces()});
   if (context_.check_interval(next_status_time_, kStatusInterval)) {
     context_.multicast_message(
         context_.rig.list_nodes(Role::kVoter),
@@ -226,6 +227,13 @@ ClusterStatus Sink::get_status() const {
 
 bool Sink::has_current_release() const {
   return store_.get_marked_tick() && log_.contains(store_.get_release());
+}
+
+SurfaceSet Sink::get_dark_surfaces() const {
+  if (presenting_) return switcher_.get_dark_surfaces();
+  // Presentation may be waiting for a release, which a surface without players must not block.
+  return context_.now - tick_start_time_ < kDarkDelay ? SurfaceSet()
+                                                      : players_.find_unready_surfaces();
 }
 
 ShowFrame Sink::get_frame_at(LocalTime time) const {

@@ -42,6 +42,7 @@ class Sink final : public Node {
 
   /// True if the release is exact and the log has it.
   [[nodiscard]] bool has_current_release() const;
+  [[nodiscard]] SurfaceSet get_dark_surfaces() const;
   [[nodiscard]] ShowFrame get_frame_at(LocalTime time) const;
   [[nodiscard]] LocalTime get_tick_deadline() const;
 
@@ -59,6 +60,7 @@ class Sink final : public Node {
 
   /// The next tick to close. It advances whenever the clock runs, also before presentation starts.
   ShowFrame open_tick_;
+  LocalTime tick_start_time_;
   std::size_t record_request_count_ = 0;
   bool presenting_ = false;
   LocalTime warm_up_start_ = kDistantFuture;

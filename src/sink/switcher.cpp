@@ -5,7 +5,6 @@
 namespace cuelock {
 namespace {
 
-constexpr Duration kDarkDelay = 100ms;
 /// A record further ahead comes from a wrong clock and is a mismatch.
 constexpr std::int64_t kMaxEarlyFrames = 2;
 constexpr int kMaxRecordsPerTick = 8;

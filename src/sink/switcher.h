@@ -9,6 +9,8 @@
 
 namespace cuelock {
 
+inline constexpr Duration kDarkDelay = 100ms;
+
 /// Fences the players of each surface and selects one record per tick.
 ///
 /// A lease lasts as long as its holder delivers a good record for every tick, or no other process

@@ -59,6 +59,12 @@ std::string encode_log_blocks(const LogRecord& record, LogFileTail& tail) {
 
 Result<StoredLog> parse_log_file(std::string_view bytes, std::optional<LogFileTail> stop_at) {
   StoredLog stored;
+  return replay_log_records(bytes, stored, stop_at).map([&] { return std::move(stored); });
+}
+
+Result<> replay_log_records(std::string_view bytes, StoredLog& stored,
+                            std::optional<LogFileTail> stop_at) {
+  stored.damaged = false;
   while (stored.tail != stop_at) {
     const auto offset = stored.tail.offset;
     const auto header = read_valid_header(bytes, offset);
@@ -83,7 +89,7 @@ Result<StoredLog> parse_log_file(std::string_view bytes, std::optional<LogFileTa
     stored.log.merge_slice(record->slice);
     stored.tail = {offset + header->get_padded_size(), header->hash};
   }
-  return stored;
+  return {};
 }
 
 std::string make_initial_log_file() {

@@ -37,6 +37,10 @@ struct StoredLog {
 [[nodiscard]] Result<StoredLog> parse_log_file(std::string_view bytes,
                                                std::optional<LogFileTail> stop_at = std::nullopt);
 
+/// Continues `parse_log_file` from `stored.tail`, for a file that has grown.
+[[nodiscard]] Result<> replay_log_records(std::string_view bytes, StoredLog& stored,
+                                          std::optional<LogFileTail> stop_at = std::nullopt);
+
 /// The log file of a voter in a new cluster. A missing file never means a new cluster.
 [[nodiscard]] std::string make_initial_log_file();
 
