@@ -1,0 +1,146 @@
+#include "sim/cluster.h"
+
+#include "base/invariant.h"
+
+namespace cuelock::sim {
+
+Cluster::Cluster(Rig rig, std::uint64_t seed)
+    : rig_(std::move(rig)),
+      voters_(rig_.list_nodes(Role::kVoter)),
+      random_(seed),
+      network_(scheduler_, random_, rig_.get_node_count()) {
+  for (NodeId node; node.value < rig_.get_node_count(); ++node) {
+    nodes_.push_back(node);
+    hosts_.push_back(std::make_unique<Host>(scheduler_, random_, rig_, node));
+  }
+}
+
+void Cluster::advance_time(Duration duration) {
+  const auto end = get_time() + duration;
+  while (true) {
+    // Polls far outnumber tasks and are rescheduled by every message, so a scan beats a heap.
+    auto next_time = scheduler_.get_next_task_time();
+    Host* next_host = nullptr;
+    for (const auto& host : hosts_) {
+      const auto poll_time = host->get_poll_time();
+      next_host = poll_time < next_time ? host.get() : next_host;
+      next_time = std::min(next_time, poll_time);
+    }
+    scheduler_.set_time(std::min(next_time, end));
+    if (next_time > end) return;
+    if (next_host != nullptr) {
+      poll_host(*next_host);
+    } else {
+      scheduler_.run_next_task();
+    }
+  }
+}
+
+void Cluster::poll_host(Host& host) {
+  const auto& [ticks, events, messages, replies] = host.poll_process();
+  for (const auto& tick : ticks) {
+    const auto show_time = rig_.frame_rate.get_frame_start(tick.tick) + tick.lateness;
+    show_time_offset_ = show_time.time_since_epoch() - get_time().time_since_epoch();
+    for (auto* observer : observers_) observer->observe_tick(tick);
+  }
+  for (const auto name : events) {
+    for (auto* observer : observers_) observer->observe_event(host.get_id(), name);
+  }
+  for (const auto& outgoing : messages) {
+    if (host.is_running()) send_message(host, outgoing);
+  }
+  for (const auto& [id, reply] : replies) {
+    if (!host.is_running()) break;
+    auto& attempt = attempts_.at(id.value);
+    if (attempt.reply) throw Violation("attempt {} was answered twice", id.value);
+    attempt.reply = reply;
+    attempt.replied_at = get_time();
+    for (auto* observer : observers_) observer->observe_reply(attempt);
+  }
+  if (host.is_running() && host.has_failed()) host.kill_process();
+}
+
+void Cluster::send_message(Host& sender, const OutgoingMessage& outgoing) {
+  const auto& [destination, message] = outgoing;
+  const auto source = sender.get_id();
+  CUELOCK_INVARIANT(destination != source && destination.value < nodes_.size());
+  const auto arrivals = network_.route_message(source, destination, *message,
+                                               std::max(get_time(), sender.get_pause_end()));
+  for (const auto arrival : arrivals) {
+    get_host(destination).enqueue_message(arrival, source, sender.get_incarnation(), message);
+    for (const auto& duplicate : std::span(hosts_).subspan(nodes_.size())) {
+      if (duplicate->get_id() != destination) continue;
+      duplicate->enqueue_message(arrival, source, sender.get_incarnation(), message);
+    }
+  }
+  const auto arrival = arrivals.empty() ? std::nullopt : std::optional(arrivals.front());
+  for (auto* observer : observers_) {
+    observer->observe_message(source, destination, *message, arrival);
+  }
+}
+
+const Attempt& Cluster::submit_request(NodeId voter, Request request) {
+  CUELOCK_INVARIANT(validate_request(request, rig_).has_value());
+  const AttemptId id(attempts_.size());
+  const auto& attempt = attempts_.emplace_back(Attempt{id, voter, request, get_time()});
+  get_host(voter).enqueue_request(id, std::move(request));
+  for (auto* observer : observers_) observer->observe_request(attempt);
+  return attempt;
+}
+
+void Cluster::start_process(NodeId node) {
+  auto& host = get_host(node);
+  if (node == rig_.get_sink() && !host.is_running()) {
+    const bool has_marker = host.get_disk().read_marker().has_value();
+    for (auto* observer : observers_) observer->observe_sink_start(has_marker);
+  }
+  host.start_process();
+}
+
+void Cluster::start_processes() {
+  for (const auto node : nodes_) start_process(node);
+}
+
+Host& Cluster::add_duplicate_host(NodeId player) {
+  return *hosts_.emplace_back(std::make_unique<Host>(scheduler_, random_, rig_, player));
+}
+
+void Cluster::clear_faults() {
+  network_.clear_faults();
+  for (const auto& duplicate : std::span(hosts_).subspan(nodes_.size())) duplicate->kill_process();
+  for (const auto& host : hosts_) host->get_disk().clear_faults();
+  start_processes();
+}
+
+void Cluster::report_fault(std::string_view kind, std::string_view details) {
+  for (auto* observer : observers_) observer->observe_fault(kind, details);
+}
+
+std::optional<NodeId> Cluster::find_leader() const {
+  std::optional<NodeId> leader;
+  Term highest_term;
+  for (const auto voter : voters_) {
+    if (!get_host(voter).is_running()) continue;
+    const auto status = get_host(voter).get_status();
+    if (status.leader != voter || status.term < highest_term) continue;
+    leader = voter;
+    highest_term = status.term;
+  }
+  return leader;
+}
+
+ShowFrame Cluster::get_show_frame(GlobalTime time) const {
+  return rig_.frame_rate.get_frame_at(ShowTime(time.time_since_epoch() + show_time_offset_));
+}
+
+GlobalTime Cluster::get_fault_end() const {
+  auto end = network_.get_fault_end();
+  for (const auto node : nodes_) {
+    auto& host = get_host(node);
+    end = std::max({end, host.get_process_fault_end(), host.get_disk().get_fault_end(),
+                    host.get_media().get_fault_end()});
+  }
+  return end;
+}
+
+}  // namespace cuelock::sim

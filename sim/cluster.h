@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "sim/host.h"
+#include "sim/network.h"
+#include "sim/observer.h"
+
+namespace cuelock::sim {
+
+/// The hosts of a rig on a simulated network. Its behaviour is a function of the rig, the seed and
+/// the calls made to it.
+class Cluster {
+ public:
+  /// Every process is stopped at first.
+  Cluster(Rig rig, std::uint64_t seed);
+  Cluster(const Cluster&) = delete;
+  Cluster& operator=(const Cluster&) = delete;
+  ~Cluster() = default;
+
+  void add_observer(Observer& observer) { observers_.push_back(&observer); }
+  /// Runs every poll and task that is due in the next `duration`.
+  void advance_time(Duration duration);
+
+  /// An attempt gets no reply if `voter` is stopped, or is killed before it answers.
+  const Attempt& submit_request(NodeId voter, Request request);
+  /// Does nothing if the process is running.
+  void start_process(NodeId node);
+  /// Starts every stopped process, except on duplicate hosts.
+  void start_processes();
+  /// Adds another machine with the identity of `player`. Both receive that player's messages.
+  Host& add_duplicate_host(NodeId player);
+  /// Ends the link and disk faults, stops the duplicate hosts and starts every other process.
+  void clear_faults();
+  /// Tells the observers about an injected fault.
+  void report_fault(std::string_view kind, std::string_view details);
+
+  [[nodiscard]] const Rig& get_rig() const { return rig_; }
+  [[nodiscard]] const NodeList& get_nodes() const { return nodes_; }
+  [[nodiscard]] const NodeList& get_voters() const { return voters_; }
+  [[nodiscard]] Host& get_host(NodeId node) const { return *hosts_[node.value]; }
+  [[nodiscard]] Network& get_network() { return network_; }
+  [[nodiscard]] Scheduler& get_scheduler() { return scheduler_; }
+  [[nodiscard]] Random& get_random() { return random_; }
+  [[nodiscard]] GlobalTime get_time() const { return scheduler_.get_time(); }
+  [[nodiscard]] const std::deque<Attempt>& get_attempts() const { return attempts_; }
+
+  /// The running voter that leads the highest term, if any.
+  [[nodiscard]] std::optional<NodeId> find_leader() const;
+  /// The frame of the sink's clock at `time`, extrapolated from the last closed tick.
+  [[nodiscard]] ShowFrame get_show_frame(GlobalTime time) const;
+  /// The end of the last fault of any kind. In the future while one is active.
+  [[nodiscard]] GlobalTime get_fault_end() const;
+
+ private:
+  void poll_host(Host& host);
+  void send_message(Host& sender, const OutgoingMessage& outgoing);
+
+  Rig rig_;
+  NodeList nodes_;
+  NodeList voters_;
+  Random random_;
+  Scheduler scheduler_;
+  Network network_;
+  /// Indexed by NodeId, followed by the duplicate hosts.
+  std::vector<std::unique_ptr<Host>> hosts_;
+  std::vector<Observer*> observers_;
+  std::deque<Attempt> attempts_;  ///< Indexed by AttemptId.
+  /// Show time minus global time at the last closed tick.
+  Duration show_time_offset_{};
+};
+
+}  // namespace cuelock::sim

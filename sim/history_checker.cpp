@@ -1,0 +1,57 @@
+#include "sim/history_checker.h"
+
+#include "base/hash.h"
+
+namespace cuelock::sim {
+namespace {
+
+Evidence collect_evidence(const Cluster& cluster) {
+  const auto get_log = [&](NodeId node) {
+    return cluster.get_host(node).get_disk().get_synced_log().log;
+  };
+  Evidence evidence{
+      .rig = cluster.get_rig(),
+      .logs = {.sink = get_log(cluster.get_rig().get_sink())},
+      .get_media_digest =
+          [](MediaPosition position) { return hash_bytes(get_media_bytes(position)); },
+      .history = {.complete = true}};
+  for (const auto voter : cluster.get_voters()) evidence.logs.voters.push_back(get_log(voter));
+  for (const auto& attempt : cluster.get_attempts()) {
+    const LocalTime sent_at(attempt.sent_at.time_since_epoch());
+    const LocalTime replied_at(attempt.replied_at.time_since_epoch());
+    evidence.history.attempts.push_back(
+        {attempt.request, attempt.voter, sent_at, sent_at, replied_at, attempt.reply});
+  }
+  return evidence;
+}
+
+}  // namespace
+
+HistoryChecker::HistoryChecker(const Cluster& finished_cluster)
+    : verifier_(collect_evidence(finished_cluster)) {}
+
+void HistoryChecker::observe_sink_start(bool has_marker) {
+  verifier_.begin_sink_run(has_marker ? SinkMarker::kKept : SinkMarker::kPossiblyLost);
+}
+
+VerificationReport HistoryChecker::finish_report() {
+  auto report = verifier_.finish_report();
+  // The verifier cannot know whether the standby was connected. TimingChecker does, and then
+  // permits no blank tick at all.
+  report.violations.erase(Check::kSlowTakeover);
+  if (report.violations.empty()) return report;
+  const auto& [check, violations] = *report.violations.begin();
+  throw Violation("P{}: {}: {}", get_promise_number(check), get_check_name(check),
+                  violations.examples.front());
+}
+
+VerificationReport TickBuffer::check_history(const Cluster& finished_cluster) const {
+  HistoryChecker checker(finished_cluster);
+  for (const auto& [has_marker, ticks] : sink_runs_) {
+    checker.observe_sink_start(has_marker);
+    for (const auto& tick : ticks) checker.observe_tick(tick);
+  }
+  return checker.finish_report();
+}
+
+}  // namespace cuelock::sim

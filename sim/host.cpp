@@ -1,0 +1,168 @@
+#include "sim/host.h"
+
+#include "player/player.h"
+#include "sink/sink.h"
+#include "voter/voter.h"
+
+namespace cuelock::sim {
+namespace {
+
+constexpr std::int64_t kMillion = 1'000'000;
+constexpr Duration kMaxClockOffset = 100h;
+constexpr Duration kMinWakeLatency = 5us;
+constexpr Duration kMaxWakeLatency = 300us;
+/// Models the socket buffer: a paused process loses the datagrams beyond this count.
+constexpr std::size_t kMaxQueuedMessageCount = 2048;
+
+}  // namespace
+
+LocalTime HostClock::to_local_time(GlobalTime time) const {
+  const auto elapsed = time.time_since_epoch();
+  return LocalTime(offset + elapsed + (elapsed * drift_ppm / kMillion));
+}
+
+GlobalTime HostClock::to_global_time(LocalTime time) const {
+  const auto elapsed = std::clamp(time.time_since_epoch() - offset, Duration(), kForever);
+  return GlobalTime(elapsed - (elapsed * drift_ppm / (kMillion + drift_ppm)) + 2ns);
+}
+
+Host::Host(Scheduler& scheduler, Random& random, const Rig& rig, NodeId id)
+    : scheduler_(scheduler),
+      random_(random),
+      rig_(rig),
+      id_(id),
+      clock_{random.draw_duration(0s, kMaxClockOffset),
+             random.draw_integer(-kMaxDriftPpm, kMaxDriftPpm)},
+      disk_(scheduler, random, rig.get_role(id) == Role::kVoter ? make_initial_log_file() : "",
+            [this] { request_poll(scheduler_.get_time()); }),
+      media_(scheduler, random, rig, [this] { request_poll(scheduler_.get_time()); }) {}
+
+void Host::start_process() {
+  if (is_running()) return;
+  const auto now = scheduler_.get_time();
+  const Incarnation incarnation(random_.draw_word() | 1U);
+  process_ =
+      std::make_unique<Process>(NodeContext{rig_, id_, incarnation, clock_.to_local_time(now)});
+  pause_end_ = now;
+  discard_arrived_messages();
+  create_node();
+  request_poll(now);
+}
+
+void Host::create_node() {
+  auto& context = process_->context;
+  switch (rig_.get_role(id_)) {
+    case Role::kVoter: {
+      auto voter = std::make_unique<Voter>(context, disk_);
+      process_->voter = voter.get();
+      process_->node = std::move(voter);
+      break;
+    }
+    case Role::kSink: {
+      auto sink = std::make_unique<Sink>(context, disk_, static_cast<TickRecorder&>(*this));
+      process_->sink = sink.get();
+      process_->node = std::move(sink);
+      break;
+    }
+    case Role::kPlayer:
+      process_->node = std::make_unique<Player>(context, media_, media_);
+      break;
+  }
+}
+
+void Host::kill_process() {
+  if (!is_running()) return;
+  process_.reset();
+  poll_time_ = kNever;
+  disk_.handle_process_exit();
+  media_.clear_cache();
+}
+
+void Host::pause_process(Duration duration) {
+  pause_end_ = std::max(pause_end_, scheduler_.get_time() + duration);
+  poll_time_ = std::max(poll_time_, pause_end_);
+}
+
+void Host::cut_power() {
+  kill_process();
+  disk_.handle_power_loss();
+  clock_.offset = random_.draw_duration(0s, kMaxClockOffset);
+}
+
+void Host::enqueue_message(GlobalTime arrival, NodeId sender, Incarnation sender_incarnation,
+                           std::shared_ptr<const Message> message) {
+  if (!is_running()) discard_arrived_messages();
+  if (messages_.size() >= kMaxQueuedMessageCount) return;
+  messages_.insert(std::ranges::upper_bound(messages_, arrival, {}, &QueuedMessage::arrival),
+                   {arrival, sender, sender_incarnation, std::move(message)});
+  request_poll(arrival);
+}
+
+void Host::enqueue_request(AttemptId attempt, Request request) {
+  if (!is_running()) return;
+  process_->requests.push_back({scheduler_.get_time(), attempt, std::move(request)});
+  request_poll(scheduler_.get_time());
+}
+
+void Host::force_recovery() {
+  process_->context.now = clock_.to_local_time(scheduler_.get_time());
+  process_->voter->force_recovery();
+  request_poll(scheduler_.get_time());
+}
+
+void Host::request_poll(GlobalTime time) {
+  if (!is_running()) return;
+  poll_time_ =
+      std::min(poll_time_, std::max({time, scheduler_.get_time(), pause_end_}) + wake_latency_);
+}
+
+void Host::deliver_inputs() {
+  auto& [context, node, voter, sink, requests] = *process_;
+  auto next = messages_.begin();
+  for (; next != messages_.end() && next->arrival <= scheduler_.get_time(); ++next) {
+    node->receive_message(
+        {next->sender, next->sender_incarnation, clock_.to_local_time(next->arrival)},
+        *next->message);
+  }
+  messages_.erase(messages_.begin(), next);
+  for (auto& [arrival, attempt, request] : requests) {
+    voter->submit_request(attempt, std::move(request), clock_.to_local_time(arrival));
+  }
+  requests.clear();
+}
+
+void Host::discard_arrived_messages() {
+  messages_.erase(messages_.begin(), std::ranges::upper_bound(messages_, scheduler_.get_time(), {},
+                                                              &QueuedMessage::arrival));
+}
+
+const PollOutput& Host::poll_process() {
+  auto& [context, node, voter, sink, requests] = *process_;
+  output_.ticks.clear();
+  output_.events.clear();
+  output_.messages.clear();
+
+  context.now = clock_.to_local_time(scheduler_.get_time());
+  deliver_inputs();
+  context.wake_time = kDistantFuture;
+  node->poll();
+  output_.events.swap(context.events);
+  output_.messages.swap(context.outbox);
+  if (voter != nullptr) output_.replies = voter->take_replies();
+
+  poll_time_ = kNever;
+  wake_latency_ = random_.draw_duration(kMinWakeLatency, kMaxWakeLatency);
+  request_poll(clock_.to_global_time(context.wake_time));
+  if (!messages_.empty()) request_poll(messages_.front().arrival);
+  return output_;
+}
+
+bool Host::has_failed() const {
+  return process_->voter != nullptr && process_->voter->has_failed();
+}
+
+ClusterStatus Host::get_status() const {
+  return process_->voter != nullptr ? process_->voter->get_status() : process_->sink->get_status();
+}
+
+}  // namespace cuelock::sim

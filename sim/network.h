@@ -1,0 +1,80 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <functional>
+#include <vector>
+
+#include "model/message.h"
+#include "sim/random.h"
+#include "sim/scheduler.h"
+
+namespace cuelock::sim {
+
+using NodeList = std::vector<NodeId>;
+using MessagePredicate = std::function<bool(const Message&)>;
+
+/// The elements of `nodes` that are not in `excluded`.
+[[nodiscard]] NodeList exclude_nodes(NodeList nodes, const NodeList& excluded);
+
+/// What happens to the messages on a directed link.
+struct LinkFault {
+  std::int64_t loss_percent = 0;
+  std::int64_t duplicate_percent = 0;
+  /// This share of the messages, and every duplicate, is delayed by up to `max_delay`.
+  std::int64_t delay_percent = 0;
+  Duration max_delay = 1ms;
+  /// Messages queue until the fault ends.
+  bool clogged = false;
+  /// If set, the fault affects only the messages that match.
+  MessagePredicate filter;
+};
+
+inline const LinkFault kLinkDown{.loss_percent = 100};
+
+/// Decides whether and when each message arrives. Faults may overlap, and end by themselves.
+class Network {
+ public:
+  using ArrivalTimes = boost::container::static_vector<GlobalTime, 2>;
+
+  Network(const Scheduler& scheduler, Random& random, std::size_t node_count);
+
+  /// Applies `fault` to every link from one of `sources` to one of `destinations`.
+  void add_fault(const NodeList& sources, const NodeList& destinations, const LinkFault& fault,
+                 Duration duration = kForever);
+  void add_two_way_fault(const NodeList& left, const NodeList& right, const LinkFault& fault,
+                         Duration duration = kForever);
+  /// Messages that are already delayed keep their arrival times.
+  void clear_faults();
+
+  /// No element if the message is lost, and two if it is duplicated.
+  [[nodiscard]] ArrivalTimes route_message(NodeId source, NodeId destination,
+                                           const Message& message, GlobalTime departure);
+
+  /// True if the link has dropped every message from `start` until now.
+  [[nodiscard]] bool is_down_since(NodeId source, NodeId destination, GlobalTime start) const;
+  /// The end of the last fault between two nodes, or on any link. It may be in the future.
+  [[nodiscard]] GlobalTime get_fault_end(NodeId left, NodeId right) const;
+  [[nodiscard]] GlobalTime get_fault_end() const { return fault_end_; }
+
+ private:
+  struct ActiveFault {
+    LinkFault fault;
+    GlobalTime start;
+    GlobalTime end;
+  };
+
+  struct Link {
+    std::vector<ActiveFault> faults;
+    GlobalTime fault_end;
+    /// A link without a fault delivers in FIFO order.
+    GlobalTime last_arrival;
+  };
+
+  const Scheduler& scheduler_;
+  Random& random_;
+  Duration max_latency_;
+  std::vector<std::vector<Link>> links_;  ///< Indexed by source, then destination.
+  GlobalTime fault_end_;
+};
+
+}  // namespace cuelock::sim

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <optional>
+#include <stdexcept>
+#include <string_view>
+
+#include "model/message.h"
+#include "sim/scheduler.h"
+
+namespace cuelock::sim {
+
+/// One submission of a request to one voter.
+struct Attempt {
+  AttemptId id;
+  NodeId voter;
+  Request request;
+  GlobalTime sent_at;
+  std::optional<Reply> reply;
+  GlobalTime replied_at;
+};
+
+/// Sees every effect of every node at the moment it happens. An observer may kill or pause the node
+/// that it is told about; the remaining effects of that poll are then lost or delayed.
+class Observer {
+ public:
+  Observer() = default;
+  Observer(const Observer&) = delete;
+  Observer& operator=(const Observer&) = delete;
+  virtual ~Observer() = default;
+
+  /// `kind` is a string literal.
+  virtual void observe_fault(std::string_view /*kind*/, std::string_view /*details*/) {}
+  virtual void observe_sink_start(bool /*has_marker*/) {}
+  virtual void observe_event(NodeId /*node*/, std::string_view /*name*/) {}
+  virtual void observe_message(NodeId /*sender*/, NodeId /*destination*/,
+                               const Message& /*message*/, std::optional<GlobalTime> /*arrival*/) {}
+  virtual void observe_request(const Attempt& /*attempt*/) {}
+  virtual void observe_reply(const Attempt& /*attempt*/) {}
+  virtual void observe_tick(const ClosedTick& /*tick*/) {}
+};
+
+/// A broken promise. It ends the simulation.
+class Violation : public std::runtime_error {
+ public:
+  template <typename... Arguments>
+  explicit Violation(fmt::format_string<Arguments...> format, Arguments&&... arguments)
+      : std::runtime_error(fmt::format(format, std::forward<Arguments>(arguments)...)) {}
+};
+
+}  // namespace cuelock::sim

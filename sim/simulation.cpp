@@ -1,0 +1,105 @@
+#include "sim/simulation.h"
+
+#include <set>
+
+namespace cuelock::sim {
+namespace {
+
+constexpr std::size_t kMaxConcurrentRequestCount = 200;
+
+}  // namespace
+
+Coverage& Coverage::operator+=(const Coverage& other) {
+  tick_count += other.tick_count;
+  message_count += other.message_count;
+  request_count += other.request_count;
+  acknowledgement_count += other.acknowledgement_count;
+  for (const auto& [name, count] : other.fault_counts) fault_counts[name] += count;
+  for (const auto& [name, count] : other.event_counts) event_counts[name] += count;
+  return *this;
+}
+
+Rig make_rig(std::size_t voter_count, std::size_t surface_count) {
+  Rig rig{.voter_count = voter_count,
+          .assets = {{"asset-0", 600}, {"asset-1", 250}, {"asset-2", 20}, {"asset-3", 1}}};
+  for (std::size_t index = 0; index < surface_count; ++index) {
+    rig.surfaces.push_back({fmt::format("surface-{}", index)});
+  }
+  return rig;
+}
+
+Simulation::Simulation(Rig rig, std::uint64_t seed) : cluster_(std::move(rig), seed) {
+  cluster_.add_observer(*this);
+}
+
+// TimingChecker judges every reply here, because no fault is recent.
+void Simulation::heal_and_check_progress() {
+  const auto& rig = cluster_.get_rig();
+  cluster_.clear_faults();
+  cluster_.advance_time(
+      std::max(cluster_.get_fault_end() + kRecoveryTimeout - cluster_.get_time(), Duration()));
+  timing_checker_.check_readiness();
+
+  std::vector<Request> retries;
+  std::set<std::string_view> request_ids;
+  for (const auto& attempt : cluster_.get_attempts()) {
+    if (request_ids.insert(attempt.request.request_id).second) retries.push_back(attempt.request);
+  }
+  complete_requests(retries);
+
+  std::vector<Request> service_changes;
+  for (const auto surface : rig.get_all_surfaces().to_vector()) {
+    service_changes.push_back({.request_id = fmt::format("final-service-{}", surface.value),
+                               .command = ServiceChange{surface, true}});
+  }
+  complete_requests(service_changes);
+
+  std::vector<Request> cues;
+  for (const auto voter : cluster_.get_voters()) {
+    cues.push_back({.request_id = fmt::format("final-cue-{}", voter.value),
+                    .command = Cue{{{.surfaces = rig.get_all_surfaces(), .layer = voter.value}}}});
+  }
+  complete_requests(cues);
+  cluster_.advance_time((rig.lead_frames + 2) * rig.frame_rate.get_period());
+}
+
+void Simulation::complete_requests(const std::vector<Request>& requests) {
+  const auto& voters = cluster_.get_voters();
+  for (std::size_t index = 0; index < requests.size();) {
+    std::vector<const Attempt*> attempts;
+    for (; index < requests.size() && attempts.size() < kMaxConcurrentRequestCount; ++index) {
+      attempts.push_back(&cluster_.submit_request(voters[index % voters.size()], requests[index]));
+    }
+    for (const auto* attempt : attempts) {
+      while (!attempt->reply) cluster_.advance_time(1ms);
+    }
+  }
+}
+
+void Simulation::observe_fault(std::string_view kind, std::string_view /*details*/) {
+  ++coverage_.fault_counts[kind];
+}
+
+void Simulation::observe_event(NodeId /*node*/, std::string_view name) {
+  ++coverage_.event_counts[name];
+}
+
+void Simulation::observe_message(NodeId /*sender*/, NodeId /*destination*/,
+                                 const Message& /*message*/,
+                                 std::optional<GlobalTime> /*arrival*/) {
+  ++coverage_.message_count;
+}
+
+void Simulation::observe_request(const Attempt& /*attempt*/) {
+  ++coverage_.request_count;
+}
+
+void Simulation::observe_reply(const Attempt& attempt) {
+  if (attempt.reply->status == ReplyStatus::kAcknowledged) ++coverage_.acknowledgement_count;
+}
+
+void Simulation::observe_tick(const ClosedTick& /*tick*/) {
+  ++coverage_.tick_count;
+}
+
+}  // namespace cuelock::sim

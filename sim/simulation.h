@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "sim/cluster.h"
+#include "sim/consensus_checker.h"
+#include "sim/timing_checker.h"
+#include "sim/triggers.h"
+
+namespace cuelock::sim {
+
+/// How much one or more simulations exercised.
+struct Coverage {
+  std::int64_t tick_count = 0;
+  std::int64_t message_count = 0;
+  std::int64_t request_count = 0;
+  std::int64_t acknowledgement_count = 0;
+  std::map<std::string_view, std::int64_t> fault_counts;
+  std::map<std::string_view, std::int64_t> event_counts;
+
+  Coverage& operator+=(const Coverage& other);
+  bool operator==(const Coverage&) const = default;
+};
+
+/// A rig with four assets of 1 to 600 frames.
+[[nodiscard]] Rig make_rig(std::size_t voter_count, std::size_t surface_count);
+
+/// A cluster with the checks that run during the show. Any call that advances its time throws
+/// Violation when a check fails.
+class Simulation final : private Observer {
+ public:
+  Simulation(Rig rig, std::uint64_t seed);
+
+  /// Ends every fault and requires progress: the cluster is ready and redundant, a retry of every
+  /// request gets a final answer, and a new cue through each voter runs on time on every surface.
+  void heal_and_check_progress();
+
+  [[nodiscard]] Cluster& get_cluster() { return cluster_; }
+  [[nodiscard]] Triggers& get_triggers() { return triggers_; }
+  [[nodiscard]] const Coverage& get_coverage() const { return coverage_; }
+
+ private:
+  void observe_fault(std::string_view kind, std::string_view details) override;
+  void observe_event(NodeId node, std::string_view name) override;
+  void observe_message(NodeId sender, NodeId destination, const Message& message,
+                       std::optional<GlobalTime> arrival) override;
+  void observe_request(const Attempt& attempt) override;
+  void observe_reply(const Attempt& attempt) override;
+  void observe_tick(const ClosedTick& tick) override;
+
+  /// Sends `requests` to the voters in turn, and waits for the replies.
+  void complete_requests(const std::vector<Request>& requests);
+
+  Cluster cluster_;
+  ConsensusChecker consensus_checker_{cluster_};
+  TimingChecker timing_checker_{cluster_};
+  /// Follows the checkers, so that they see a message before a trigger kills its sender.
+  Triggers triggers_{cluster_};
+  Coverage coverage_;
+};
+
+}  // namespace cuelock::sim

@@ -1,0 +1,116 @@
+#include "sim/timing_checker.h"
+
+namespace cuelock::sim {
+namespace {
+
+constexpr Duration kReadinessCheckInterval = 100ms;
+/// A cue is on time if its frame is within the lead of its send time plus this.
+constexpr Duration kTransitAllowance = 2ms;
+
+}  // namespace
+
+TimingChecker::TimingChecker(Cluster& cluster) : cluster_(cluster), rig_(cluster.get_rig()) {
+  cluster.add_observer(*this);
+  schedule_readiness_check();
+}
+
+void TimingChecker::schedule_readiness_check() {
+  cluster_.get_scheduler().schedule_task(kReadinessCheckInterval, [this] {
+    if (cluster_.get_fault_end() + kRecoveryTimeout <= cluster_.get_time()) check_readiness();
+    schedule_readiness_check();
+  });
+}
+
+void TimingChecker::check_readiness() const {
+  for (NodeId node; node <= rig_.get_sink(); ++node) {
+    const auto status = cluster_.get_host(node).get_status();
+    if (!status.ready || status.redundant != (rig_.voter_count > 1)) {
+      throw Violation("{} reports ready={} redundant={} without a recent fault",
+                      rig_.get_node_name(node), status.ready, status.redundant);
+    }
+  }
+}
+
+GlobalTime TimingChecker::get_player_fault_end(NodeId player) const {
+  auto& host = cluster_.get_host(player);
+  return std::max({host.get_process_fault_end(), host.get_media().get_fault_end(),
+                   cluster_.get_network().get_fault_end(player, rig_.get_sink())});
+}
+
+void TimingChecker::observe_tick(const ClosedTick& tick) {
+  const auto now = last_tick_time_ = cluster_.get_time();
+  SurfaceSet presented;
+  for (const auto& judged : tick.records) {
+    if (judged.verdict == Verdict::kPresented) presented.insert(rig_.get_surface(judged.player));
+  }
+  if (!presented.empty()) last_presentation_time_ = now;
+  if (cluster_.get_host(rig_.get_sink()).get_process_fault_end() + kCatchUpTimeout > now) return;
+  for (const auto surface : (rig_.get_all_surfaces() - presented).to_vector()) {
+    for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
+      const auto player = rig_.get_player(surface, slot);
+      if (get_player_fault_end(player) + kCatchUpTimeout > now) continue;
+      throw Violation("P3: tick {} is blank although {} is running and connected", tick.tick.value,
+                      rig_.get_node_name(player));
+    }
+  }
+}
+
+void TimingChecker::observe_sink_start(bool has_marker) {
+  if (!has_marker) return;
+  const auto start = cluster_.get_time();
+  // The sink needs one player that has the time and the log from before the restart.
+  const auto is_source = [this, last_tick_time = last_tick_time_](NodeId player) {
+    return get_player_fault_end(player) + kCatchUpTimeout <= last_tick_time;
+  };
+  cluster_.get_scheduler().schedule_task(kCatchUpTimeout, [this, start, is_source] {
+    if (last_presentation_time_ < start &&
+        cluster_.get_host(rig_.get_sink()).get_process_fault_end() == start &&
+        std::ranges::any_of(rig_.list_nodes(Role::kPlayer), is_source)) {
+      throw Violation("the sink presented nothing within {} ms of a restart with its marker",
+                      kCatchUpTimeout / 1ms);
+    }
+  });
+}
+
+void TimingChecker::observe_request(const Attempt& attempt) {
+  first_attempts_.try_emplace(attempt.request.request_id, attempt.id);
+  cluster_.get_scheduler().schedule_task(kReplyTimeout, [this, &attempt] {
+    const auto fault_end = cluster_.get_host(attempt.voter).get_process_fault_end();
+    if (!attempt.reply && fault_end <= attempt.sent_at) {
+      throw Violation("voter-{} did not answer request {} within {} ms", attempt.voter.value,
+                      attempt.request.request_id, kReplyTimeout / 1ms);
+    }
+  });
+}
+
+void TimingChecker::observe_reply(const Attempt& attempt) {
+  if (cluster_.get_fault_end() + kRecoveryTimeout > attempt.sent_at) return;
+  const auto& reply = *attempt.reply;
+  if (reply.reason == RefusalReason::kRequestIdReused) return;
+  if (reply.log_index == LogIndex()) {
+    throw Violation("request {} got no final answer (reason {}) without a recent fault",
+                    attempt.request.request_id, static_cast<int>(reply.reason));
+  }
+  if (first_attempts_.at(attempt.request.request_id) == attempt.id &&
+      std::holds_alternative<Cue>(attempt.request.command)) {
+    check_punctuality(attempt);
+  }
+}
+
+void TimingChecker::check_punctuality(const Attempt& attempt) const {
+  const auto& reply = *attempt.reply;
+  const auto due_frame =
+      std::max(reply.requested_frame,
+               cluster_.get_show_frame(attempt.sent_at + kTransitAllowance) + rig_.lead_frames);
+  if (reply.status == ReplyStatus::kAcknowledged && reply.assigned_frame <= due_frame) return;
+  if (reply.reason == RefusalReason::kTooLate &&
+      due_frame > reply.requested_frame + attempt.request.max_delay_frames) {
+    return;
+  }
+  throw Violation(
+      "cue {} was due at frame {} but got status {}, reason {} and frame {} without a recent fault",
+      attempt.request.request_id, due_frame.value, static_cast<int>(reply.status),
+      static_cast<int>(reply.reason), reply.assigned_frame.value);
+}
+
+}  // namespace cuelock::sim

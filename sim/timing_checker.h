@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+#include <unordered_map>
+
+#include "sim/cluster.h"
+
+namespace cuelock::sim {
+
+/// After the last fault, the cluster is ready, redundant and on time again within this.
+inline constexpr Duration kRecoveryTimeout = 1s;
+/// A restarted or reconnected player or sink puts frames on air within this.
+inline constexpr Duration kCatchUpTimeout = 250ms;
+inline constexpr Duration kReplyTimeout = 2s;
+
+/// Checks the time windows. Each check applies whenever the nodes and links that it depends on are
+/// free of faults, whatever happens to the others.
+class TimingChecker final : public Observer {
+ public:
+  explicit TimingChecker(Cluster& cluster);
+
+  void observe_sink_start(bool has_marker) override;
+  void observe_request(const Attempt& attempt) override;
+  void observe_reply(const Attempt& attempt) override;
+  void observe_tick(const ClosedTick& tick) override;
+
+  /// Requires that every voter and the sink report `ready` and, with several voters, `redundant`.
+  void check_readiness() const;
+
+ private:
+  void schedule_readiness_check();
+  void check_punctuality(const Attempt& attempt) const;
+  /// The end of the last fault of `player`, its media or its link to the sink.
+  [[nodiscard]] GlobalTime get_player_fault_end(NodeId player) const;
+
+  Cluster& cluster_;
+  const Rig& rig_;
+  GlobalTime last_tick_time_;
+  GlobalTime last_presentation_time_;
+  /// By request_id.
+  std::unordered_map<std::string, AttemptId> first_attempts_;
+};
+
+}  // namespace cuelock::sim

@@ -1,0 +1,193 @@
+#include "sim/tracer.h"
+
+#include <array>
+
+namespace cuelock::sim {
+namespace {
+
+std::string format_term(Term term) {
+  return fmt::format("{}.{}", term.value >> 32, term.value & UINT32_MAX);
+}
+
+std::string format_position(LogPosition position) {
+  return fmt::format("{}@{}", position.index.value, format_term(position.term));
+}
+
+std::string format_surfaces(const SurfaceSet& surfaces) {
+  std::string text;
+  for (const auto surface : surfaces.to_vector()) {
+    text += fmt::format("{}{}", text.empty() ? "" : ",", surface.value);
+  }
+  return "[" + text + "]";
+}
+
+std::string_view get_standing_name(Standing standing) {
+  return std::array{"empty", "unverified", "admitted"}.at(static_cast<std::size_t>(standing));
+}
+
+std::string format_message(const VoteRequest& request) {
+  return fmt::format("VoteRequest term={} last={} pre_vote={}", format_term(request.term),
+                     format_position(request.last_position), request.pre_vote);
+}
+
+std::string format_message(const VoteReply& reply) {
+  return fmt::format("VoteReply term={} pre_vote={} granted={} {}", format_term(reply.term),
+                     reply.pre_vote, reply.granted, get_standing_name(reply.standing));
+}
+
+std::string format_message(const AppendRequest& request) {
+  return fmt::format(
+      "AppendRequest term={} previous={} entries={} commit={} readmit={} healthy={} accepting={}",
+      format_term(request.term), format_position(request.slice.previous),
+      request.slice.entries.size(), request.commit_index.value, request.readmit_index.value,
+      request.healthy_voters.to_string(), request.notice.accepting);
+}
+
+std::string format_message(const AppendReply& reply) {
+  return fmt::format("AppendReply term={} received={} durable={} resend_after={} {}",
+                     format_term(reply.term), reply.received_index.value, reply.durable_index.value,
+                     reply.resend_after.value_or(LogIndex(-1)).value,
+                     get_standing_name(reply.standing));
+}
+
+std::string format_message(const Handover& handover) {
+  return "Handover term=" + format_term(handover.term);
+}
+
+std::string format_message(const ForwardedRequests& forwarded) {
+  std::string text = "ForwardedRequests";
+  for (const auto& received : forwarded.requests) text += " " + received.request.request_id;
+  return text;
+}
+
+std::string format_message(const ReleaseRequest& request) {
+  return fmt::format("ReleaseRequest round={}/{} sink={:x} reschedule={} limit={} decided={}",
+                     format_term(request.round.term), request.round.counter,
+                     request.sink_incarnation.value, request.reschedule_index.value,
+                     format_position(request.limit), request.decided_index.value);
+}
+
+std::string format_message(const ReleaseReport& report) {
+  return fmt::format("ReleaseReport round={}/{} presenting={} release={} outcome={} dark={}",
+                     format_term(report.round.term), report.round.counter, report.presenting,
+                     format_position(report.release), report.outcome.last_index.value,
+                     format_surfaces(report.dark_surfaces));
+}
+
+std::string format_message(const SinkStatus& status) {
+  return fmt::format("SinkStatus release={} term={} presenting={}", format_position(status.release),
+                     format_term(status.term), status.presenting);
+}
+
+std::string format_message(const FeedUpdate& update) {
+  return fmt::format("FeedUpdate previous={} entries={} target={} release={}",
+                     format_position(update.slice.previous), update.slice.entries.size(),
+                     format_position(update.target), format_position(update.release));
+}
+
+std::string format_message(const FetchRequest& request) {
+  std::string text = "FetchRequest";
+  for (const auto position : request.positions) text += " " + format_position(position);
+  return text;
+}
+
+std::string format_message(const FrameRecord& record) {
+  return fmt::format("FrameRecord frame={} epoch={} cue_sequence={}", record.show_frame.value,
+                     record.epoch.value, record.cue_sequence);
+}
+
+std::string format_message(const PlayerReport& report) {
+  return fmt::format("PlayerReport held={} release={} rendered={}", format_position(report.held),
+                     format_position(report.release), report.rendered_frame.value);
+}
+
+std::string format_message(const Tally& tally) {
+  return fmt::format("Tally epoch={}", tally.fence.epoch.value);
+}
+
+std::string format_message(const RecordRequest& request) {
+  return fmt::format("RecordRequest frame={}", request.frame.value);
+}
+
+std::string format_message(const ClockProbe& /*probe*/) {
+  return "ClockProbe";
+}
+
+std::string format_message(const ClockReply& reply) {
+  return fmt::format("ClockReply locked={} time={} error={} era={} limit={}", reply.locked,
+                     format_seconds(reply.sent_at.time_since_epoch()), format_seconds(reply.error),
+                     format_seconds(reply.bound.era.time_since_epoch()),
+                     format_seconds(reply.bound.limit.time_since_epoch()));
+}
+
+std::string format_command(const Cue& cue) {
+  return fmt::format("cue actions={}", cue.actions.size());
+}
+
+std::string format_command(const Cancel& cancel) {
+  return "cancel " + cancel.target_request_id;
+}
+
+std::string format_command(const ServiceChange& change) {
+  return fmt::format("surface={} in_service={}", change.surface.value, change.in_service);
+}
+
+}  // namespace
+
+std::string format_seconds(Duration duration) {
+  return fmt::format("{}.{:06}", duration / 1s, (duration % 1s) / 1us);
+}
+
+void Tracer::write_line(std::string_view text) {
+  output_ << format_seconds(cluster_.get_time().time_since_epoch()) << ' ' << text << '\n';
+}
+
+void Tracer::observe_fault(std::string_view kind, std::string_view details) {
+  write_line(fmt::format("fault {} {}", kind, details));
+}
+
+void Tracer::observe_event(NodeId node, std::string_view name) {
+  write_line(fmt::format("event {} {}", get_name(node), name));
+}
+
+void Tracer::observe_message(NodeId sender, NodeId destination, const Message& message,
+                             std::optional<GlobalTime> arrival) {
+  write_line(
+      fmt::format("message {} > {} {} arrival={}", get_name(sender), get_name(destination),
+                  std::visit([](const auto& content) { return format_message(content); }, message),
+                  arrival ? format_seconds(arrival->time_since_epoch()) : "lost"));
+}
+
+void Tracer::observe_request(const Attempt& attempt) {
+  const auto& request = attempt.request;
+  write_line(fmt::format(
+      "request {} to {} {} surfaces={} at_frame={} delay_frames={} max_delay_frames={}",
+      request.request_id, get_name(attempt.voter),
+      std::visit([](const auto& command) { return format_command(command); }, request.command),
+      format_surfaces(get_addressed_surfaces(request)),
+      request.at_frame.value_or(ShowFrame(-1)).value, request.delay_frames.value_or(-1),
+      request.max_delay_frames));
+}
+
+void Tracer::observe_reply(const Attempt& attempt) {
+  constexpr std::array kStatusNames{"unconfirmed", "acknowledged", "refused"};
+  const auto& reply = *attempt.reply;
+  write_line(fmt::format("reply {} from {} {} reason={} index={} requested={} assigned={}",
+                         attempt.request.request_id, get_name(attempt.voter),
+                         kStatusNames.at(static_cast<std::size_t>(reply.status)),
+                         static_cast<int>(reply.reason), reply.log_index.value,
+                         reply.requested_frame.value, reply.assigned_frame.value));
+}
+
+void Tracer::observe_tick(const ClosedTick& tick) {
+  constexpr std::array kVerdictNames{"presented", "standby",  "mismatch",
+                                     "late",      "no_lease", "stale_epoch"};
+  auto text = fmt::format("tick {} release={}", tick.tick.value, tick.release_index.value);
+  for (const auto& judged : tick.records) {
+    text += fmt::format(" {}:{}", get_name(judged.player),
+                        kVerdictNames.at(static_cast<std::size_t>(judged.verdict)));
+  }
+  write_line(text);
+}
+
+}  // namespace cuelock::sim

@@ -1,0 +1,134 @@
+#include "sim/workload.h"
+
+#include <array>
+
+namespace cuelock::sim {
+namespace {
+
+constexpr std::int64_t kConsoleCount = 6;
+constexpr std::int64_t kMaxScheduledFrames = 90;
+
+}  // namespace
+
+Workload::Workload(Cluster& cluster, const WorkloadOptions& options, Duration duration)
+    : cluster_(cluster),
+      rig_(cluster.get_rig()),
+      random_(cluster.get_random()),
+      end_(cluster.get_time() + duration) {
+  cluster.add_observer(*this);
+  const auto schedule_tasks = [&](std::int64_t count, const Scheduler::Task& task) {
+    for (; count > 0; --count) {
+      cluster.get_scheduler().schedule_task(random_.draw_duration(0s, duration), task);
+    }
+  };
+  schedule_tasks(options.cue_count, [this] { send_single_cue(); });
+  schedule_tasks(options.burst_count, [this, size = options.burst_size] { send_burst(size); });
+}
+
+void Workload::observe_reply(const Attempt& attempt) {
+  const auto& reply = *attempt.reply;
+  const bool undecided = reply.status == ReplyStatus::kUnconfirmed || !is_final(reply.reason);
+  if (random_.draw_chance(undecided ? 60 : 5)) {
+    schedule_request(draw_follow_up_delay(), attempt.request);
+  }
+}
+
+void Workload::send_single_cue() {
+  auto request = draw_timed_request(draw_cue());
+  schedule_request(0s, request);
+  if (random_.draw_chance(10)) schedule_request(draw_follow_up_delay(), request);
+  while (random_.draw_chance(request.at_frame || request.delay_frames ? 35 : 3)) {
+    auto cancel = draw_timed_request(Cancel{request.request_id});
+    schedule_request(draw_follow_up_delay(), std::move(cancel));
+  }
+  if (random_.draw_chance(3)) send_service_changes();
+  if (random_.draw_chance(3)) {
+    request.command = draw_cue();  // Reuses the request_id.
+    schedule_request(draw_follow_up_delay(), request);
+  }
+}
+
+void Workload::send_burst(std::int64_t cue_count) {
+  const auto spread = random_.draw_element(std::array<Duration, 3>{0s, 20ms, 1s});
+  for (; cue_count > 0; --cue_count) {
+    auto request = make_request(draw_cue());
+    schedule_request(random_.draw_duration(0s, spread), std::move(request));
+  }
+}
+
+void Workload::send_service_changes() {
+  const SurfaceId surface(random_.draw_index(rig_.surfaces.size()));
+  schedule_request(0s, make_request(ServiceChange{surface, false}));
+  schedule_request(random_.draw_duration(0s, 3s), make_request(ServiceChange{surface, true}));
+}
+
+void Workload::schedule_request(Duration delay, Request request) {
+  if (cluster_.get_time() + delay > end_) return;
+  cluster_.get_scheduler().schedule_task(delay, [this, scheduled = std::move(request)] {
+    cluster_.submit_request(random_.draw_element(cluster_.get_voters()), scheduled);
+  });
+}
+
+Request Workload::make_request(Command command) {
+  ++request_count_;
+  return {fmt::format("request-{}", request_count_),
+          fmt::format("console-{}", request_count_ % kConsoleCount), std::move(command)};
+}
+
+Request Workload::draw_timed_request(Command command) {
+  auto request = make_request(std::move(command));
+  const auto horizon = random_.draw_chance(50) ? 3 * rig_.lead_frames : kMaxScheduledFrames;
+  if (random_.draw_chance(15)) {
+    const auto frame = cluster_.get_show_frame(cluster_.get_time());
+    request.at_frame = std::max(ShowFrame(), frame + random_.draw_integer(-5, horizon));
+  } else if (random_.draw_chance(20)) {
+    request.delay_frames = random_.draw_integer(0, horizon);
+  }
+  if (random_.draw_chance(30)) {
+    request.max_delay_frames = random_.draw_element(std::array{0, 1, 3, 10, 1000});
+  }
+  return request;
+}
+
+Cue Workload::draw_cue() {
+  // The largest cues do not fit one datagram.
+  Cue cue{std::vector<Action>(random_.draw_integer(1, random_.draw_chance(1) ? 150 : 3))};
+  for (auto& action : cue.actions) action = draw_action();
+  return cue;
+}
+
+Action Workload::draw_action() {
+  using enum ActionType;
+  Action action{
+      .type = random_.draw_element(std::array{kPlay, kPlay, kStop, kPause, kResume, kSeek, kFade}),
+      .surfaces = draw_surfaces(),
+      // Most actions share two layers, so that they interact.
+      .layer = random_.draw_index(random_.draw_chance(90) ? 2 : kLayerCount)};
+  if (action.type == kPlay) {
+    action.asset = AssetId(random_.draw_index(rig_.assets.size()));
+    action.loop = random_.draw_chance(50);
+    action.position_frames =
+        random_.draw_integer(0, rig_.assets[action.asset.value].frame_count - 1);
+  } else if (action.type == kSeek) {
+    action.position_frames = random_.draw_integer(0, 1000);
+  } else if (action.type == kFade) {
+    action.opacity = random_.draw_chance(30) ? 0 : random_.draw_integer(0, kFullOpacity);
+    action.duration_frames = random_.draw_chance(20) ? 0 : random_.draw_integer(1, 120);
+  }
+  return action;
+}
+
+SurfaceSet Workload::draw_surfaces() {
+  if (random_.draw_chance(25)) return rig_.get_all_surfaces();
+  SurfaceSet surfaces;
+  while (surfaces.empty() || random_.draw_chance(30)) {
+    surfaces.insert(SurfaceId(random_.draw_index(rig_.surfaces.size())));
+  }
+  return surfaces;
+}
+
+Duration Workload::draw_follow_up_delay() {
+  return random_.draw_log_uniform_duration(500us, 1s);
+}
+
+}  // namespace cuelock::sim
