@@ -1,0 +1,40 @@
+# Verifier
+
+## Which log a tick is checked against
+
+The simple design interprets the whole log once and checks every tick against the result. It has two
+faults. It needs a first pass over the ticks to find the last release. And it rejects a legal history:
+after the sink's host loses power, an unacknowledged cue may be presented and then moved.
+
+So the interpreter advances with each tick's `release_index`. That also gives two direct checks,
+`released_late` and `release_revoked`. When the past changes, the timeline replays from the start.
+
+An `Outcome` alone understates the release: its `last_index` can lie below a `Reschedule` that moved
+those cues. Interpreting only up to `last_index` would export their stamped frames, not their final
+ones. A round releases nothing without its `Reschedule`, so the verifier extends the release to it.
+
+"All logs agree up to the release" is too strong, because a voter that was down at the end may keep
+an uncommitted suffix. Each log must agree only up to the release that its own entries prove.
+
+## Slow takeover or dark surface
+
+Counting every gap above 2 ticks as a violation blames the protocol when both players are dead.
+Counting the blank ticks that had a record still blames it when a restarted player sends mismatching
+records while it catches up. The rule needs both: more than 2 blank ticks with a timely record, and at
+most 2 without. It remains a check of timing. A standby that can send but not receive, while its
+partner fails, can trigger it.
+
+## Speed
+
+Synthetic shows of 48 surfaces with 16 visible layers each, a complete history and the default
+sample media; one run each on an 8-core virtual machine.
+
+| Command | Show | Cues | Time | Peak memory |
+| --- | --- | --- | --- | --- |
+| `verify` | 18 min | 2,500 | 1.3 s | at most 13 MB |
+| `verify` | 3 h | 2,500 | 14.8 s (730 times real time) | at most 13 MB |
+| `verify` | 18 min | 100,000 | 2.9 s | 276 MB |
+| `export frames` | 3 h, 62 million rows | 2,500 | 8.9 s | at most 13 MB |
+
+The target was 100 times real time, so the naive timeline was not optimized. With media that does
+not repeat, the verifier must read every presented media frame once; that case was not measured.
