@@ -11,6 +11,7 @@ void add_bench_command(CLI::App& program);
 // Cluster setup
 void add_init_command(CLI::App& program);
 void add_up_command(CLI::App& program);
+void add_node_command(CLI::App& program);
 void add_nodes_command(CLI::App& program);
 
 // Operation

@@ -19,6 +19,7 @@ ExitStatus run_program(int argument_count, char** arguments) {
   // Cluster setup
   add_init_command(program);
   add_up_command(program);
+  add_node_command(program);
   add_nodes_command(program);
 
   // Operation

@@ -47,7 +47,7 @@ class MeasuredRenderer final : public Renderer {
 void start_logger(const std::string& node_name) {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   spdlog::init_thread_pool(kLogQueueLength, 1);
-  spdlog::set_default_logger(spdlog::stderr_logger_mt<spdlog::async_factory_nonblock>(node_name));
+  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(node_name));
 }
 
 void log_resource_usage(LocalTime start_time, Duration decode_cpu_time) {
