@@ -52,7 +52,8 @@ void ConsensusChecker::check_commit(Term leader_term, LogPosition position) {
 }
 
 void ConsensusChecker::observe_request(const Attempt& attempt) {
-  first_send_times_.try_emplace(attempt.request.request_id, attempt.sent_at);
+  submissions_.try_emplace(attempt.request.request_id, Submissions{attempt.sent_at})
+      .first->second.voters.insert(attempt.voter);
 }
 
 void ConsensusChecker::observe_reply(const Attempt& attempt) {
@@ -76,8 +77,8 @@ void ConsensusChecker::check_durability(const Attempt& attempt) const {
 }
 
 void ConsensusChecker::check_majority_reachable(const Attempt& attempt) const {
-  const auto first_send_time = first_send_times_.at(attempt.request.request_id);
-  NodeList reachable{attempt.voter};
+  const auto& [first_send_time, receivers] = submissions_.at(attempt.request.request_id);
+  NodeList reachable(receivers.begin(), receivers.end());
   for (std::size_t index = 0; index < reachable.size(); ++index) {
     for (const auto voter : exclude_nodes(cluster_.get_voters(), reachable)) {
       if (!cluster_.get_network().is_down_since(reachable[index], voter, first_send_time)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <unordered_map>
 
@@ -20,6 +21,11 @@ class ConsensusChecker final : public Observer {
   void observe_reply(const Attempt& attempt) override;
 
  private:
+  struct Submissions {
+    GlobalTime first_time;
+    std::set<NodeId> voters;
+  };
+
   void check_single_leader(NodeId sender, Term term);
   void check_append_request(const AppendRequest& request);
   void check_commit(Term leader_term, LogPosition position);
@@ -33,7 +39,7 @@ class ConsensusChecker final : public Observer {
   LogPosition commit_position_;
   Term commit_term_;
   /// By request_id.
-  std::unordered_map<std::string, GlobalTime> first_send_times_;
+  std::unordered_map<std::string, Submissions> submissions_;
 };
 
 }  // namespace cuelock::sim

@@ -49,7 +49,8 @@ void Leader::receive_reply(const Origin& origin, const AppendReply& reply) {
   progress.reply_time = context_.now;
 
   auto& pipeline = pipelines_[origin.node.value];
-  if (reply.resend_after && context_.now >= pipeline.rewind_time + kMinRewindInterval) {
+  if (reply.resend_after && (*reply.resend_after < pipeline.window_start ||
+                             context_.now >= pipeline.rewind_time + kMinRewindInterval)) {
     const auto after = std::min(*reply.resend_after, pipeline.sent_index);
     pipeline = {after, after, context_.now};
   }

@@ -86,10 +86,11 @@ void Raft::handle_append(const Origin& origin, const AppendRequest& request) {
   if (log.contains(previous)) {
     merge_slice(request.slice);
     follower.received_index = std::max(follower.received_index, request.slice.get_last_index());
-  } else if (previous.index > log.get_last_index()) {
-    follower.resend_after = log.get_last_index();
   } else {
-    follower.resend_after = std::max(LogIndex(), previous.index - kBacktrackEntryCount);
+    const auto after = previous.index > log.get_last_index()
+                           ? log.get_last_index()
+                           : std::max(LogIndex(), previous.index - kBacktrackEntryCount);
+    follower.resend_after = std::min(after, follower.resend_after.value_or(after));
   }
   commit_index_ = std::max(commit_index_, std::min(request.commit_index, follower.received_index));
 }

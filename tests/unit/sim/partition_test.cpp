@@ -1,0 +1,98 @@
+#include "sim/scenario.h"
+
+namespace cuelock::sim {
+namespace {
+
+using testing::Not;
+using PartitionTest = Scenario;
+
+enum class SinkSide : std::uint8_t { kMinority, kMajority, kBoth };
+
+class MinorityTest : public Scenario, public testing::WithParamInterface<SinkSide> {};
+
+TEST_P(MinorityTest, PlaysReleasedCuesAndAcknowledgesNoneFor60Seconds) {
+  start_cluster();
+  EXPECT_THAT(send_request(make_cue()), IsOnTime());
+  EXPECT_THAT(send_request(make_scheduled_cue(1800)), IsOnTime());
+  NodeList minority{get_leader(), list_followers().front(), get_on_air_player(kSurface0),
+                    get_on_air_player(kSurface1)};
+  auto majority = exclude_nodes(exclude_nodes(nodes_, minority), {sink_});
+  if (GetParam() == SinkSide::kMinority) minority.push_back(sink_);
+  if (GetParam() == SinkSide::kMajority) majority.push_back(sink_);
+  cut_links(minority, majority);
+
+  const bool majority_has_sink = GetParam() != SinkSide::kMinority;
+  for (std::size_t cue_index = 0; cue_index < 10; ++cue_index) {
+    EXPECT_THAT(send_request(make_cue(), minority[cue_index % 2]), Not(IsAcknowledged()));
+    advance_time(6s);
+    EXPECT_EQ(send_request(make_cue(), majority.front()).status,
+              majority_has_sink ? ReplyStatus::kAcknowledged : ReplyStatus::kRefused);
+  }
+  advance_time(100ms);
+  EXPECT_EQ(presented_record_.cue_sequence, majority_has_sink ? 12 : 2);
+  EXPECT_EQ(get_on_air_player(kSurface0) == minority[2], GetParam() != SinkSide::kMajority);
+  EXPECT_EQ(blank_count_, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(SinkSides, MinorityTest,
+                         testing::Values(SinkSide::kMinority, SinkSide::kMajority,
+                                         SinkSide::kBoth));
+
+TEST_F(PartitionTest, SinkRelaysEntriesToPlayersThatReachNoVoter) {
+  start_cluster();
+  cut_links(players_, voters_);
+  for (int cue_index = 0; cue_index < 20; ++cue_index) {
+    EXPECT_THAT(send_request(make_cue()), IsOnTime());
+    advance_time(103ms);
+  }
+  EXPECT_EQ(blank_count_, 0);
+}
+
+TEST_F(PartitionTest, VotersRelayForALeaderThatCannotReachTheSink) {
+  start_cluster();
+  const auto leader = get_leader();
+  cut_links(exclude_nodes(voters_, {list_followers().back()}), {sink_});
+  for (int cue_index = 0; cue_index < 20; ++cue_index) {
+    EXPECT_THAT(send_request(make_cue()), IsAcknowledged());
+    advance_time(503ms);
+  }
+  EXPECT_EQ(get_leader(), leader);
+  EXPECT_EQ(blank_count_, 0);
+}
+
+TEST_F(PartitionTest, RejoiningFollowerDoesNotDisturbTheLeader) {
+  start_cluster();
+  const auto term = get_status(get_leader()).term;
+  isolate_nodes({list_followers().front()}, 3s);
+  advance_time(4s);
+  EXPECT_EQ(get_status(get_leader()).term, term);
+}
+
+TEST_F(PartitionTest, FivePercentLossOnEveryLinkCausesNoBlankAndFewDeferrals) {
+  start_cluster();
+  cluster_->get_network().add_fault(nodes_, nodes_, {.loss_percent = 5});
+  int deferred_count = 0;
+  for (std::size_t cue_index = 0; cue_index < 500; ++cue_index) {
+    const auto reply = send_request(make_cue(), voters_[cue_index % voters_.size()]);
+    ASSERT_THAT(reply, IsAcknowledged());
+    if (reply.assigned_frame > reply.requested_frame) ++deferred_count;
+    advance_time(100ms);
+  }
+  EXPECT_LE(deferred_count, 5);
+  EXPECT_EQ(blank_count_, 0);
+}
+
+TEST_F(PartitionTest, PlayersHoldTheClockRateForFiveMinutesWithoutReplies) {
+  start_cluster(make_rig(1, 4));
+  advance_time(1min);
+  cluster_->get_network().add_fault(nodes_, players_,
+                                    {.loss_percent = 100, .filter = is_message<ClockReply>});
+  advance_time(5min);
+  EXPECT_THAT(send_request(make_cue()), IsOnTime());
+  advance_time(100ms);
+  EXPECT_EQ(verdict_counts_[Verdict::kLate] + verdict_counts_[Verdict::kMismatch], 0);
+  EXPECT_EQ(blank_count_, 0);
+}
+
+}  // namespace
+}  // namespace cuelock::sim

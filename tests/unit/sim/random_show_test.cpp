@@ -1,0 +1,41 @@
+#include "sim/random_show.h"
+
+#include <gtest/gtest.h>
+
+#include <sstream>
+
+#include "base/hash.h"
+
+namespace cuelock::sim {
+namespace {
+
+std::uint64_t hash_trace(std::uint64_t seed) {
+  std::ostringstream trace;
+  EXPECT_EQ(run_random_show(seed, &trace).value(), run_random_show(seed, nullptr).value());
+  return hash_bytes(trace.view());
+}
+
+TEST(RandomShowTest, SeedReproducesItsRunExactly) {
+  const auto hash = hash_trace(1);
+  EXPECT_NE(hash_trace(2), hash);
+  EXPECT_EQ(hash_trace(1), hash);
+}
+
+TEST(RandomShowTest, EverySeedPassesWithEnoughTicksCuesAndFaults) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    const auto coverage = run_random_show(seed, nullptr);
+    ASSERT_TRUE(coverage) << "seed " << seed << ": " << coverage.error().message;
+    EXPECT_GE(coverage->tick_count, kMinTickCount);
+    EXPECT_GE(coverage->acknowledgement_count, kMinCueCount);
+    EXPECT_FALSE(coverage->fault_counts.empty());
+  }
+}
+
+TEST(RandomShowTest, ShortArenaShowPasses) {
+  const auto coverage = run_arena_show(1, 10s, nullptr);
+  ASSERT_TRUE(coverage) << coverage.error().message;
+  EXPECT_GE(coverage->acknowledgement_count, 200);
+}
+
+}  // namespace
+}  // namespace cuelock::sim

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "sim/history_checker.h"
+#include "sim/simulation.h"
+#include "sim/tracer.h"
+
+namespace cuelock::sim {
+
+inline constexpr SurfaceId kSurface0{0};
+inline constexpr SurfaceId kSurface1{1};
+
+MATCHER(IsAcknowledged, "") {
+  return arg.status == ReplyStatus::kAcknowledged;
+}
+MATCHER(IsOnTime, "") {
+  return arg.status == ReplyStatus::kAcknowledged && arg.assigned_frame == arg.requested_frame;
+}
+MATCHER(IsDeferred, "") {
+  return arg.status == ReplyStatus::kAcknowledged && arg.assigned_frame > arg.requested_frame;
+}
+MATCHER_P(IsRefused, reason, "") {
+  return arg.status == ReplyStatus::kRefused && arg.reason == reason;
+}
+
+/// A scripted simulation. Every check of a random seed runs too: after the test body, the cluster
+/// is healed, must make progress, and has its history verified. Set CUELOCK_TRACE for a trace.
+class Scenario : public testing::Test, private Observer {
+ protected:
+  /// Starts every node and waits until the timing checks apply.
+  void start_cluster(Rig rig = make_rig(5, 2));
+  void TearDown() override;
+
+  void advance_time(Duration duration) { cluster_->advance_time(duration); }
+  /// Throws Violation after `timeout`.
+  void advance_until(const std::function<bool()>& condition, Duration timeout);
+
+  /// A cue with a new request_id that plays an asset on `surfaces`, or on all.
+  [[nodiscard]] Request make_cue(std::optional<SurfaceSet> surfaces = std::nullopt);
+  [[nodiscard]] Request make_scheduled_cue(std::int64_t delay_frames);
+  [[nodiscard]] Request make_request(Command command);
+  /// Submits `request` to `voter`, or to the leader, and waits for the reply.
+  Reply send_request(Request request, std::optional<NodeId> voter = std::nullopt);
+  Reply wait_for_reply(const Attempt& attempt);
+
+  void kill_nodes(const NodeList& nodes);
+  void cut_power(const NodeList& nodes);
+  void start_nodes(const NodeList& nodes);
+  void cut_links(const NodeList& left, const NodeList& right, Duration duration = kForever);
+  void isolate_nodes(const NodeList& nodes, Duration duration = kForever);
+
+  [[nodiscard]] NodeId get_leader() const { return cluster_->find_leader().value(); }
+  [[nodiscard]] NodeList list_followers() const { return exclude_nodes(voters_, {get_leader()}); }
+  [[nodiscard]] NodeList list_players(SurfaceId surface) const;
+  [[nodiscard]] ClusterStatus get_status(NodeId node) const;
+  [[nodiscard]] SurfaceStatus get_surface_status(SurfaceId surface) const;
+  [[nodiscard]] NodeId get_on_air_player(SurfaceId surface) const;
+  [[nodiscard]] SimulatedDisk& get_disk(NodeId node) const;
+  [[nodiscard]] std::int64_t get_generation() const;
+
+  std::optional<Simulation> simulation_;
+  Cluster* cluster_ = nullptr;
+  NodeList nodes_;
+  NodeList voters_;
+  NodeList players_;
+  NodeId sink_;
+
+  ShowFrame last_tick_;
+  /// Counted from the end of `start_cluster`. A tick is blank once for each blank surface.
+  std::int64_t blank_count_ = 0;
+  std::map<Verdict, std::int64_t> verdict_counts_;
+  /// The last record presented on any surface.
+  FrameRecord presented_record_;
+
+ private:
+  void observe_tick(const ClosedTick& tick) override;
+
+  TickBuffer ticks_;
+  std::optional<Tracer> tracer_;
+  std::int64_t request_count_ = 0;
+};
+
+}  // namespace cuelock::sim
