@@ -14,8 +14,7 @@ constexpr std::int64_t kCalibrationPassCount = 128;
 constexpr std::size_t kCalibrationSampleCount = 9;
 constexpr std::array<char, kMediaFrameBytes> kBlackFrame{};
 
-/// Each step depends on the previous one. The time is therefore set by instruction latency, and
-/// changes little when another hardware thread shares the core.
+/// Each step depends on the previous one, so the compiler can neither skip nor vectorize any.
 std::uint64_t mix_bytes(std::uint64_t state, std::string_view bytes) {
   constexpr std::uint64_t kMultiplier = 0x9e3779b97f4a7c15;
   constexpr int kRotation = 29;
