@@ -90,7 +90,7 @@ struct ByteCursor {
     Integer value = 0;
     exhausted = exhausted || bytes.size() < sizeof(value);
     if (exhausted) return 0;
-    std::memcpy(&value, bytes.data(), sizeof(value));
+    std::memcpy(&value, &bytes.front(), sizeof(value));
     bytes.remove_prefix(sizeof(value));
     return value;
   }

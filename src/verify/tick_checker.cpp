@@ -68,11 +68,21 @@ void TickChecker::finish_recording(LogIndex release_index) {
                           report_.ticks.tick_count);
     return;
   }
+  ShowFrame last_received_frame;
   for (const auto& [index, logged] : interpreter_.get_requests()) {
+    if (!interpreter_.has_run(logged) || logged.has_command<ServiceChange>()) continue;
+    last_received_frame = std::max(last_received_frame, logged.stamped.received_frame);
     if (logged.acknowledged && interpreter_.is_executable(logged) &&
         logged.stamped.assigned_frame <= *last_presented_tick_) {
       ++report_.cues.observed_count;
     }
+  }
+  // No later block counts the ticks that were dropped at the end, but a release proves they
+  // existed.
+  if (last_tick_ && last_received_frame > *last_tick_) {
+    report_.warnings.push_back(
+        fmt::format("the recording ends at tick {}, but the sink ran until at least tick {}",
+                    last_tick_->value, last_received_frame.value));
   }
 }
 
@@ -90,10 +100,9 @@ void TickChecker::advance_release(LogIndex release_index) {
 }
 
 void TickChecker::check_order(ShowFrame tick, std::int64_t dropped_count, TickDefects& defects) {
-  const auto previous = std::exchange(last_tick_, tick);
+  const ShowFrame previous = std::exchange(last_tick_, tick).value_or(tick - 1 - dropped_count);
   const bool restarted = std::exchange(sink_restarted_, false);
-  if (!previous) return;
-  const auto missing_count = tick - *previous - 1;
+  const auto missing_count = tick - previous - 1;
   if (restarted || missing_count != 0) {
     for (SurfaceChecker& surface : surfaces_) surface.forget_fence();
   }
@@ -101,11 +110,13 @@ void TickChecker::check_order(ShowFrame tick, std::int64_t dropped_count, TickDe
   defects.skipped = !restarted && missing_count > dropped_count;
   if (defects.rewound || defects.skipped) {
     report_.add_violation(Check::kTickOutOfOrder, "tick {} follows tick {}", tick.value,
-                          previous->value);
+                          previous.value);
   } else if (missing_count > 0) {
     report_.ticks.missing_tick_count += missing_count;
     auto& gaps = report_.ticks.gaps;
-    if (gaps.size() < kMaxListedEvents) gaps.push_back({*previous, tick, restarted});
+    if (gaps.size() < kMaxListedEvents) {
+      gaps.push_back({previous, tick, missing_count > dropped_count});
+    }
   }
 }
 

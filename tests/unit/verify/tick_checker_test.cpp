@@ -112,6 +112,16 @@ TEST_F(TickChecks, ReportsGapsFromAFullDiskAndARestart) {
   EXPECT_EQ(report.ticks.takeover_count, 0);
 }
 
+TEST_F(TickChecks, ReportsTicksDroppedAtEitherEndOfTheRecording) {
+  dropped_counts[kFirstTick] = 4;
+  ticks.erase(ticks.find(113), ticks.end());
+  expect_violations({});
+  EXPECT_THAT(report.ticks.gaps, ElementsAre(FieldsAre(ShowFrame(95), ShowFrame(100), false)));
+  EXPECT_THAT(
+      report.warnings,
+      ElementsAre("the recording ends at tick 112, but the sink ran until at least tick 115"));
+}
+
 TEST_F(TickChecks, DetectsTwoPresentedRecords) {
   get_record(110, 1, 1).verdict = Verdict::kPresented;
   expect_violations({Check::kSeveralPresented});
