@@ -78,6 +78,7 @@ RehearsalResult Rehearsal::finish_show() {
     sleep_for(kPollInterval);
     status = wait_until_healthy();
   }
+  const auto player_peak_rss_kb = read_player_peak_rss_kb(cluster_);
   progress_.print_event("Stopping the cluster and verifying every recorded frame");
   cluster_.stop_all_nodes();
 
@@ -100,7 +101,8 @@ RehearsalResult Rehearsal::finish_show() {
           .election_count = status.term - initial_term_,
           .stall_duration = measure_union(stalls),
           .real_time_priority = stall_probe_.has_real_time_priority(),
-          .players = unwrap_result(read_player_usage(cluster_)),
+          .player_peak_rss_kb = player_peak_rss_kb,
+          .player_cpu_share = read_player_cpu_share(cluster_),
           .leader_cpu_share = leader_cpu_.get_cpu_share(),
           .sink_cpu_share = sink_cpu_.get_cpu_share()};
 }

@@ -11,6 +11,7 @@
 #include "rehearsal/load_generator.h"
 #include "rehearsal/progress.h"
 #include "rehearsal/rehearsal_result.h"
+#include "rehearsal/resource_usage.h"
 #include "runtime/stall_probe.h"
 #include "system/notifier.h"
 

@@ -31,7 +31,7 @@ std::string format_headline_figures(const RehearsalResult& result) {
   text += fmt::format("Elections        {}\n", result.election_count);
   text += fmt::format(
       "Player           {:.1f} MiB peak RSS, {:.2f}% of a core apart from decoding\n",
-      static_cast<double>(result.players.peak_rss_kb) / kKibPerMib, 100 * result.players.cpu_share);
+      static_cast<double>(result.player_peak_rss_kb) / kKibPerMib, 100 * result.player_cpu_share);
   text += fmt::format("Leader, sink     {:.1f}% and {:.1f}% of a core\n",
                       100 * result.leader_cpu_share, 100 * result.sink_cpu_share);
   text += fmt::format("Host stalls      {} ms{}\n", result.stall_duration / 1ms,
@@ -67,8 +67,8 @@ std::vector<Figure> list_figures(const RehearsalResult& result) {
       make_figure("stall_ms", result.stall_duration / 1ms),
       make_figure("elections", result.election_count),
       make_decimal_figure("player_rss_mb",
-                          static_cast<double>(result.players.peak_rss_kb) / kKibPerMib, 1),
-      make_decimal_figure("player_cpu_pct", 100 * result.players.cpu_share, 2),
+                          static_cast<double>(result.player_peak_rss_kb) / kKibPerMib, 1),
+      make_decimal_figure("player_cpu_pct", 100 * result.player_cpu_share, 2),
       make_decimal_figure("leader_cpu_pct", 100 * result.leader_cpu_share, 1),
       make_decimal_figure("sink_cpu_pct", 100 * result.sink_cpu_share, 1)};
   figures.insert(figures.end(), result.scenario_figures.begin(), result.scenario_figures.end());

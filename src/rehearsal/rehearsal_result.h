@@ -3,7 +3,6 @@
 #include <string>
 #include <vector>
 
-#include "rehearsal/resource_usage.h"
 #include "rehearsal/statistics.h"
 #include "verify/report.h"
 
@@ -26,7 +25,8 @@ struct RehearsalResult {
   std::int64_t election_count = 0;
   Duration stall_duration{};
   bool real_time_priority = false;
-  PlayerUsage players;
+  std::int64_t player_peak_rss_kb = 0;
+  double player_cpu_share = 0;
   double leader_cpu_share = 0;
   double sink_cpu_share = 0;
   std::vector<Figure> scenario_figures;

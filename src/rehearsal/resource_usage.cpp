@@ -1,10 +1,11 @@
 #include "rehearsal/resource_usage.h"
 
 #include <algorithm>
-#include <array>
-#include <charconv>
 #include <ctime>
+#include <fstream>
+#include <sstream>
 
+#include "rehearsal/errors.h"
 #include "system/clock.h"
 #include "system/files.h"
 
@@ -24,39 +25,53 @@ std::optional<Duration> read_process_cpu_time(pid_t pid) {
   return (time.tv_sec * 1s) + (time.tv_nsec * 1ns);
 }
 
+/// The integer after the last occurrence of `key`.
+Result<std::int64_t> parse_last_field(std::string_view text, std::string_view key) {
+  const auto key_offset = text.rfind(key);
+  std::int64_t value = 0;
+  if (key_offset == std::string_view::npos ||
+      !(std::istringstream(std::string(text.substr(key_offset + key.size()))) >> value)) {
+    return make_error("the field {}<integer> is missing", key);
+  }
+  return value;
+}
+
 }  // namespace
 
 Result<ExitUsage> parse_exit_usage(std::string_view log) {
-  constexpr auto kKeys = std::to_array<std::string_view>(
-      {"decode_cpu_ns=", "total_cpu_ns=", "uptime_ns=", "peak_rss_kb="});
-  std::vector<std::int64_t> values;
-  for (const auto key : kKeys) {
-    const auto key_offset = log.rfind(key);
-    const auto text =
-        key_offset == std::string_view::npos ? "" : log.substr(key_offset + key.size());
-    if (std::from_chars(text.begin(), text.end(), values.emplace_back()).ec != std::errc()) {
-      return make_error("the log has no field {}<integer>", key);
-    }
+  ExitUsage usage;
+  for (const auto& [key, duration] : {std::pair{"decode_cpu_ns=", &usage.decode_cpu_time},
+                                      std::pair{"total_cpu_ns=", &usage.total_cpu_time},
+                                      std::pair{"uptime_ns=", &usage.uptime}}) {
+    const auto value = parse_last_field(log, key);
+    if (!value) return tl::unexpected(value.error());
+    *duration = Duration(*value);
   }
-  return ExitUsage{.decode_cpu_time = Duration(values[0]),
-                   .total_cpu_time = Duration(values[1]),
-                   .uptime = Duration(values[2]),
-                   .peak_rss_kb = values[3]};
+  return usage;
 }
 
-Result<PlayerUsage> read_player_usage(const LocalCluster& cluster) {
-  std::int64_t peak_rss_kb = 0;
+double read_player_cpu_share(const LocalCluster& cluster) {
   Duration cpu_time{};
   Duration uptime{};
   for (const auto player : cluster.get_config().rig.list_nodes(Role::kPlayer)) {
     const auto path = cluster.get_log_path(player);
     const auto usage = read_file(path).and_then(parse_exit_usage);
-    if (!usage) return make_error("{}: {}", path.string(), usage.error().message);
-    peak_rss_kb = std::max(peak_rss_kb, usage->peak_rss_kb);
+    if (!usage) throw std::runtime_error(path.string() + ": " + usage.error().message);
     cpu_time += usage->total_cpu_time - usage->decode_cpu_time;
     uptime += usage->uptime;
   }
-  return PlayerUsage{.peak_rss_kb = peak_rss_kb, .cpu_share = compute_share(cpu_time, uptime)};
+  return compute_share(cpu_time, uptime);
+}
+
+std::int64_t read_player_peak_rss_kb(const LocalCluster& cluster) {
+  std::int64_t peak_rss_kb = 0;
+  for (const auto player : cluster.get_config().rig.list_nodes(Role::kPlayer)) {
+    std::ostringstream status;
+    status
+        << std::ifstream(fmt::format("/proc/{}/status", cluster.get_pid(player).value())).rdbuf();
+    peak_rss_kb = std::max(peak_rss_kb, unwrap_result(parse_last_field(status.view(), "VmHWM:")));
+  }
+  return peak_rss_kb;
 }
 
 void CpuMeter::sample_process(std::optional<pid_t> pid) {

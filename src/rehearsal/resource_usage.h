@@ -16,21 +16,17 @@ struct ExitUsage {
   Duration decode_cpu_time{};
   Duration total_cpu_time{};
   Duration uptime{};
-  std::int64_t peak_rss_kb = 0;
 };
 
 /// Parses the last usage line in `log`.
 [[nodiscard]] Result<ExitUsage> parse_exit_usage(std::string_view log);
 
-struct PlayerUsage {
-  /// The maximum over the players.
-  std::int64_t peak_rss_kb = 0;
-  /// The mean fraction of one core that a player used apart from decoding, start-up included.
-  double cpu_share = 0;
-};
-
-/// Reads the logs of a stopped cluster.
-[[nodiscard]] Result<PlayerUsage> read_player_usage(const LocalCluster& cluster);
+/// The mean fraction of one core that a player used apart from decoding, start-up included. The
+/// cluster must have been stopped.
+[[nodiscard]] double read_player_cpu_share(const LocalCluster& cluster);
+/// The maximum over the players, which must be running. It comes from /proc, because the value of
+/// getrusage(2) includes the parent's memory at the time of the fork.
+[[nodiscard]] std::int64_t read_player_peak_rss_kb(const LocalCluster& cluster);
 
 /// Measures the CPU share of a role, such as the leader, whose process can change.
 class CpuMeter {

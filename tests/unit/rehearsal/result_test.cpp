@@ -2,6 +2,7 @@
 
 #include "rehearsal/fault_evidence.h"
 #include "rehearsal/rehearsal_result.h"
+#include "rehearsal/resource_usage.h"
 
 namespace cuelock {
 namespace {
@@ -65,7 +66,6 @@ TEST(ExitUsage, IsParsedFromTheLastUsageLine) {
   EXPECT_EQ(usage->decode_cpu_time, 1ns);
   EXPECT_EQ(usage->total_cpu_time, 2ns);
   EXPECT_EQ(usage->uptime, 30s);
-  EXPECT_EQ(usage->peak_rss_kb, 4);
   EXPECT_FALSE(parse_exit_usage("[info] decode_cpu_ns=1 total_cpu_ns="));
 }
 
