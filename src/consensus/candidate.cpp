@@ -17,25 +17,30 @@ void Candidate::start_vote(QuorumRule rule) {
   if (rule == QuorumRule::kUnanimous) context_.record_event("unanimous_election");
   if (rule == QuorumRule::kForced) context_.record_event("forced_election");
   voting_ = true;
-  rule_ = rule;
-  supporters_ = {};
+  ballot_ = {.rule = rule};
   next_request_time_ = context_.now;
   store_.get_hard_state().term = get_next_term(rule, highest_term_);
   store_.get_hard_state().voted_for = context_.incarnation;
 }
 
-void Candidate::receive_reply(NodeId voter, const VoteReply& reply) {
+void Candidate::receive_reply(const Origin& origin, const VoteReply& reply) {
   if (reply.candidate != context_.incarnation || reply.pre_vote == voting_) return;
   highest_term_ = std::max(highest_term_, reply.term);
   if (reply.granted && (reply.pre_vote || reply.term == store_.get_term())) {
-    supporters_.at(voter.value) = reply.standing;
+    add_supporter(origin.node, origin.incarnation, reply.standing);
   }
 }
 
+void Candidate::add_supporter(NodeId voter, Incarnation incarnation, Standing standing) {
+  ballot_.supporters.at(voter.value) = standing;
+  ballot_.incarnations.at(voter.value) = incarnation;
+}
+
 bool Candidate::poll(const RecoveryPermission& permission) {
-  supporters_.at(context_.id.value) = store_.get_standing();
+  add_supporter(context_.id, context_.incarnation, store_.get_standing());
   if (voting_) {
-    if (store_.is_vote_durable() && has_quorum(rule_, supporters_, context_.rig.voter_count))
+    if (store_.is_vote_durable() &&
+        has_quorum(ballot_.rule, ballot_.supporters, context_.rig.voter_count))
       return true;
   } else if (const auto rule = choose_rule(permission)) {
     highest_term_ = std::max(highest_term_, permission.sink_term.value_or(Term()));
@@ -43,7 +48,7 @@ bool Candidate::poll(const RecoveryPermission& permission) {
   }
   if (context_.check_interval(next_request_time_, kRequestInterval)) {
     for (const auto voter : context_.rig.list_nodes(Role::kVoter)) {
-      if (voter == context_.id || supporters_.at(voter.value)) continue;
+      if (voter == context_.id || ballot_.supporters.at(voter.value)) continue;
       context_.send_message(
           voter, VoteRequest{store_.get_term(), store_.get_log().get_last_position(), !voting_});
     }
@@ -53,14 +58,14 @@ bool Candidate::poll(const RecoveryPermission& permission) {
 
 std::optional<QuorumRule> Candidate::choose_rule(const RecoveryPermission& permission) const {
   const auto is_met = [&](QuorumRule rule) {
-    return has_quorum(rule, supporters_, context_.rig.voter_count);
+    return has_quorum(rule, ballot_.supporters, context_.rig.voter_count);
   };
   if (is_met(QuorumRule::kOrdinary)) return QuorumRule::kOrdinary;
   if (!permission.sink_term) return std::nullopt;
   if (is_met(QuorumRule::kCold)) return QuorumRule::kCold;
   // Empty directories never form a new cluster.
   if (store_.get_log().get_last_index() == LogIndex() &&
-      std::ranges::max(supporters_) == Standing::kEmpty) {
+      std::ranges::max(ballot_.supporters) == Standing::kEmpty) {
     return std::nullopt;
   }
   if (is_met(QuorumRule::kUnanimous)) return QuorumRule::kUnanimous;

@@ -21,22 +21,21 @@ class Candidate {
 
   /// Raises the term and requests votes.
   void start_vote(QuorumRule rule);
-  void receive_reply(NodeId voter, const VoteReply& reply);
+  void receive_reply(const Origin& origin, const VoteReply& reply);
   /// Returns true when the election is won.
   [[nodiscard]] bool poll(const RecoveryPermission& permission);
 
   [[nodiscard]] bool is_voting() const { return voting_; }
-  [[nodiscard]] QuorumRule get_rule() const { return rule_; }
-  [[nodiscard]] const Supporters& get_supporters() const { return supporters_; }
+  [[nodiscard]] const Ballot& get_ballot() const { return ballot_; }
 
  private:
+  void add_supporter(NodeId voter, Incarnation incarnation, Standing standing);
   [[nodiscard]] std::optional<QuorumRule> choose_rule(const RecoveryPermission& permission) const;
 
   NodeContext& context_;
   VoterStore& store_;
   bool voting_ = false;
-  QuorumRule rule_ = QuorumRule::kOrdinary;
-  Supporters supporters_;
+  Ballot ballot_;
   Term highest_term_;
   LocalTime next_request_time_ = kDistantPast;
 };

@@ -15,16 +15,18 @@ constexpr int kHandoverSpeedRatio = 4;
 
 }  // namespace
 
-Leader::Leader(NodeContext& context, VoterStore& store, QuorumRule rule, const Supporters& electors)
+Leader::Leader(NodeContext& context, VoterStore& store, const Ballot& ballot)
     : context_(context),
       store_(store),
-      rule_(rule),
+      ballot_(ballot),
       first_index_(store.append_operation(TermStart{})),
       progress_(context.rig.voter_count),
       pipelines_(context.rig.voter_count, {first_index_ - 1, first_index_ - 1}) {
   for (std::size_t voter = 0; voter < progress_.size(); ++voter) {
-    if (const auto standing = electors.at(voter)) {
-      progress_[voter] = {.standing = *standing, .reply_time = context.now};
+    if (const auto standing = ballot.supporters.at(voter)) {
+      progress_[voter] = {.incarnation = ballot.incarnations.at(voter),
+                          .standing = *standing,
+                          .reply_time = context.now};
     }
   }
 }
@@ -33,7 +35,11 @@ template <typename Predicate>
 bool Leader::has_quorum_where(QuorumRule rule, Predicate predicate) const {
   Supporters supporters;
   for (std::size_t voter = 0; voter < progress_.size(); ++voter) {
-    if (predicate(progress_[voter])) supporters.at(voter) = progress_[voter].standing;
+    const auto& progress = progress_[voter];
+    // A voter that restarted after its vote may have forgotten a later term.
+    const bool counts = progress.standing == Standing::kAdmitted ||
+                        progress.incarnation == ballot_.incarnations.at(voter);
+    if (counts && predicate(progress)) supporters.at(voter) = progress.standing;
   }
   return has_quorum(rule, supporters, progress_.size());
 }
@@ -77,7 +83,8 @@ void Leader::poll() {
   const auto has_first_entry = [&](const Progress& progress) {
     return progress.durable_index >= first_index_;
   };
-  if (has_quorum_where(QuorumRule::kOrdinary, has_first_entry)) rule_ = QuorumRule::kOrdinary;
+  if (has_quorum_where(QuorumRule::kOrdinary, has_first_entry))
+    ballot_.rule = QuorumRule::kOrdinary;
 }
 
 void Leader::send_requests(LogIndex commit_index, const LeaderNotice& notice) {
@@ -111,7 +118,7 @@ LogIndex Leader::find_commit_index() const {
     const auto index = candidate.durable_index;
     // Counting copies does not commit an entry of an earlier term (Raft, figure 8).
     if (index >= first_index_ && index > commit_index &&
-        has_quorum_where(rule_,
+        has_quorum_where(ballot_.rule,
                          [&](const Progress& other) { return other.durable_index >= index; })) {
       commit_index = index;
     }
@@ -120,7 +127,7 @@ LogIndex Leader::find_commit_index() const {
 }
 
 bool Leader::has_live_quorum() const {
-  return has_quorum_where(rule_, [&](const Progress& progress) {
+  return has_quorum_where(ballot_.rule, [&](const Progress& progress) {
     return context_.now - progress.reply_time < kQuorumTimeout;
   });
 }

@@ -10,8 +10,8 @@ namespace cuelock {
 /// The Raft leader role for one term: replication, commitment and readmission.
 class Leader {
  public:
-  /// Appends the term's first entry. `rule` is the one under which `electors` won the election.
-  Leader(NodeContext& context, VoterStore& store, QuorumRule rule, const Supporters& electors);
+  /// Appends the term's first entry. `ballot` is the one that won the election.
+  Leader(NodeContext& context, VoterStore& store, const Ballot& ballot);
 
   void receive_reply(const Origin& origin, const AppendReply& reply);
   /// Updates this voter's own progress, and appends Readmit entries for recovering voters.
@@ -52,7 +52,8 @@ class Leader {
 
   NodeContext& context_;
   VoterStore& store_;
-  QuorumRule rule_;
+  /// Its rule becomes kOrdinary once a majority is admitted.
+  Ballot ballot_;
   LogIndex first_index_;
   std::vector<Progress> progress_;
   std::vector<Pipeline> pipelines_;

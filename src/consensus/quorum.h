@@ -23,6 +23,13 @@ enum class QuorumRule : std::uint8_t {
 /// The standing of each voter that supports a decision, indexed by NodeId.
 using Supporters = std::array<std::optional<Standing>, kMaxVoterCount>;
 
+struct Ballot {
+  QuorumRule rule = QuorumRule::kOrdinary;
+  Supporters supporters;
+  /// The process that cast each vote, indexed by NodeId.
+  std::array<Incarnation, kMaxVoterCount> incarnations;
+};
+
 /// An ordinary quorum satisfies every rule.
 [[nodiscard]] bool has_quorum(QuorumRule rule, const Supporters& supporters,
                               std::size_t voter_count);

@@ -23,7 +23,7 @@ void Raft::receive_message(const Origin& origin, const Message& message) {
                  [&](const VoteReply& reply) {
                    if (!reply.pre_vote) observe_term(reply.term);
                    auto* candidate = std::get_if<Candidate>(&role_);
-                   if (candidate != nullptr) candidate->receive_reply(origin.node, reply);
+                   if (candidate != nullptr) candidate->receive_reply(origin, reply);
                  },
                  [&](const AppendRequest& request) { handle_append(origin, request); },
                  [&](const AppendReply& reply) {
@@ -138,9 +138,8 @@ void Raft::poll_election(bool may_campaign, const RecoveryPermission& permission
   const bool was_voting = candidate->is_voting();
   if (candidate->poll(timer_.is_recovery_due() ? permission : RecoveryPermission())) {
     context_.record_event("leader_elected");
-    const auto rule = candidate->get_rule();
-    const auto electors = candidate->get_supporters();
-    role_.emplace<Leader>(context_, store_, rule, electors);
+    const auto ballot = candidate->get_ballot();
+    role_.emplace<Leader>(context_, store_, ballot);
   } else if (candidate->is_voting() && !was_voting) {
     timer_.count_election();
   }

@@ -3,23 +3,27 @@
 namespace cuelock {
 namespace {
 
-std::optional<LogFileTail> read_marked_tail(Disk& disk) {
+/// Matches no file. It preserves the evidence of a rollback until the voter is readmitted.
+constexpr Marker kRollbackMarker{1, 0, 0};
+
+std::optional<WriteAheadLog::MarkedTail> read_marked_tail(Disk& disk) {
   const auto marker = disk.read_marker();
   if (!marker) return std::nullopt;
-  return LogFileTail{(*marker)[0], (*marker)[1]};
+  return WriteAheadLog::MarkedTail{{(*marker)[0], (*marker)[1]}, Incarnation((*marker)[2])};
 }
 
 }  // namespace
 
 VoterStore::VoterStore(NodeContext& context, Disk& disk)
     : WriteAheadLog(context, disk, read_marked_tail(disk)), context_(context), disk_(disk) {
-  const auto marked_tail = read_marked_tail(disk);
-  if (marked_tail == get_durable().tail) return;
+  const auto marked = read_marked_tail(disk);
+  if (marked && marked->tail == get_durable().tail) return;
   context_.record_event("voter_recovering");
-  if (marked_tail) {
+  if (marked) {
+    // The disk is behind the marker, or was written elsewhere and may have been rolled back there.
     context_.record_event("disk_rollback_detected");
     get_hard_state().complete = false;
-    disk_.write_marker(std::nullopt);
+    disk_.write_marker(kRollbackMarker);
   }
   standing_ = get_hard_state().complete ? Standing::kUnverified : Standing::kEmpty;
 }
@@ -33,6 +37,12 @@ void VoterStore::poll() {
   if (finish_write() && standing_ == Standing::kAdmitted) write_marker();
 }
 
+void VoterStore::start_write() {
+  if (!is_write_due()) return;
+  if (standing_ == Standing::kAdmitted) write_marker();
+  WriteAheadLog::start_write();
+}
+
 void VoterStore::complete_readmission(LogIndex readmit_index) {
   if (standing_ == Standing::kAdmitted) return;
   // The record that stores this flag also stores every entry up to `readmit_index`.
@@ -44,7 +54,8 @@ void VoterStore::complete_readmission(LogIndex readmit_index) {
 }
 
 void VoterStore::write_marker() {
-  disk_.write_marker(Marker{get_durable().tail.offset, get_durable().tail.hash, 0});
+  disk_.write_marker(
+      Marker{get_durable().tail.offset, get_durable().tail.hash, context_.incarnation.value});
 }
 
 }  // namespace cuelock

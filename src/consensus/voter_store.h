@@ -19,7 +19,6 @@ class VoterStore : private WriteAheadLog {
   using WriteAheadLog::get_log;
   using WriteAheadLog::get_sync_duration;
   using WriteAheadLog::merge_slice;
-  using WriteAheadLog::start_write;
 
   [[nodiscard]] Standing get_standing() const { return standing_; }
   [[nodiscard]] Term get_term() const { return get_hard_state().term; }
@@ -28,6 +27,8 @@ class VoterStore : private WriteAheadLog {
 
   /// Takes note of a completed write and updates the marker.
   void poll();
+  /// Names this process in the marker first, so that a restart recognises an unmarked record.
+  void start_write();
   /// Called repeatedly once this incarnation's Readmit entry is committed.
   void complete_readmission(LogIndex readmit_index);
 

@@ -86,9 +86,9 @@ void Ledger::apply_operation(const RefusedRequest& refused) {
 void Ledger::apply_operation(const Reschedule& reschedule) {
   state_.release_index = std::max(state_.release_index, reschedule.release_index);
   state_.minimum_frame = std::max(state_.minimum_frame, reschedule.frame);
-  for (const auto& refused : apply_reschedule(state_.undecided, reschedule))
+  for (const auto& refused : apply_reschedule(state_.undecided, reschedule, position_.index))
     refuse_request(refused);
-  for (const auto& [position, stamped] : state_.undecided) {
+  for (const auto& [position, stamped, reschedule_index] : state_.undecided) {
     auto& reply = state_.requests.at(stamped.request.request_id).reply;
     reply.assigned_frame = stamped.assigned_frame;
     reply.skipped_surfaces = stamped.skipped_surfaces.to_vector();

@@ -9,24 +9,27 @@ constexpr std::size_t kMaxReportedCueCount = 64;
 
 void ConfirmationTracker::add_request(const PendingRequest& request) {
   const auto required = request.stamped.get_required_surfaces();
-  if (!required.empty())
-    open_cues_[request.position.index] = {request.stamped.assigned_frame, required};
+  if (required.empty()) return;
+  const auto index = request.position.index;
+  open_cues_[index] = {request.stamped.assigned_frame, std::max(index, request.reschedule_index),
+                       required};
 }
 
 void ConfirmationTracker::confirm_adoption(SurfaceId surface, LogIndex release_index,
                                            ShowFrame first_frame) {
   for (auto entry = open_cues_.begin();
        entry != open_cues_.end() && entry->first <= release_index;) {
-    auto& [frame, missing_surfaces] = entry->second;
-    if (frame >= first_frame) missing_surfaces.erase(surface);
+    auto& [frame, required_release, missing_surfaces] = entry->second;
+    if (frame >= first_frame && release_index >= required_release) missing_surfaces.erase(surface);
     entry = missing_surfaces.empty() ? open_cues_.erase(entry) : std::next(entry);
   }
 }
 
-void ConfirmationTracker::close_tick(ShowFrame tick, const SurfaceSet& presented) {
+void ConfirmationTracker::close_tick(ShowFrame tick, const SurfaceSet& presented,
+                                     const SurfaceSet& dark) {
   std::erase_if(open_cues_, [&](const auto& entry) {
     const auto& [index, cue] = entry;
-    if (cue.frame > tick) return false;
+    if (cue.frame > tick && !(cue.missing_surfaces - dark).empty()) return false;
     const auto missing =
         cue.frame == tick ? cue.missing_surfaces - presented : cue.missing_surfaces;
     if (!missing.empty()) unconfirmed_cues_[index] = missing;

@@ -7,7 +7,7 @@
 namespace cuelock {
 
 /// Collects, for each released cue, the surfaces that have not confirmed it. A cue's result is
-/// fixed when none is left or when its frame has passed.
+/// fixed when none is left, when those left are dark, or when its frame has passed.
 class ConfirmationTracker {
  public:
   void add_request(const PendingRequest& request);
@@ -15,7 +15,7 @@ class ConfirmationTracker {
   /// `first_frame`.
   void confirm_adoption(SurfaceId surface, LogIndex release_index, ShowFrame first_frame);
   /// Fixes the results of the cues up to `tick`. `presented` confirm those of `tick` itself.
-  void close_tick(ShowFrame tick, const SurfaceSet& presented);
+  void close_tick(ShowFrame tick, const SurfaceSet& presented, const SurfaceSet& dark);
   /// Drops the results that a released Outcome has recorded.
   void forget_decided(LogIndex decided_index);
 
@@ -26,6 +26,8 @@ class ConfirmationTracker {
  private:
   struct OpenCue {
     ShowFrame frame;
+    /// A lower release, which a power failure made the sink forget, has another frame for the cue.
+    LogIndex required_release;
     SurfaceSet missing_surfaces;
   };
 

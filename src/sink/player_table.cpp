@@ -63,6 +63,16 @@ SurfaceSet PlayerTable::find_unready_surfaces() const {
   return unready;
 }
 
+LogIndex PlayerTable::get_adopted_index(SurfaceId surface, const Log& log) const {
+  LogIndex adopted_index;
+  for (const auto& process : surfaces_[surface.value]) {
+    if (is_ready(process) && log.contains(process.release)) {
+      adopted_index = std::max(adopted_index, process.release.index);
+    }
+  }
+  return adopted_index;
+}
+
 std::vector<NodeId> PlayerTable::list_lagging_players(LogPosition limit, LogPosition release,
                                                       bool ready_only) const {
   std::vector<NodeId> players;

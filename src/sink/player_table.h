@@ -19,6 +19,8 @@ class PlayerTable {
   /// The highest index up to `limit` that a ready player of `surface` holds in `limit`'s term.
   [[nodiscard]] LogIndex get_held_index(SurfaceId surface, LogPosition limit) const;
   [[nodiscard]] SurfaceSet find_unready_surfaces() const;
+  /// The highest release in `log` that a ready player of `surface` has adopted.
+  [[nodiscard]] LogIndex get_adopted_index(SurfaceId surface, const Log& log) const;
   /// The running players that do not hold `limit` or have not adopted `release`.
   [[nodiscard]] std::vector<NodeId> list_lagging_players(LogPosition limit, LogPosition release,
                                                          bool ready_only) const;

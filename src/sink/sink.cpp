@@ -115,7 +115,7 @@ void Sink::close_due_ticks() {
     }
     const auto presented =
         presenting_ ? present_tick(context_.now - get_tick_deadline()) : SurfaceSet();
-    confirmations_.close_tick(open_tick_, presented);
+    confirmations_.close_tick(open_tick_, presented, switcher_.get_dark_surfaces());
     switcher_.discard_tick(open_tick_);
     store_.store_released(log_, clock_.get_bound());
     ++open_tick_;
@@ -144,6 +144,11 @@ SurfaceSet Sink::present_tick(Duration lateness) {
   for (const auto& record : records) {
     if (record.verdict == Verdict::kPresented)
       presented.insert(context_.rig.get_surface(record.player));
+  }
+  // A report that arrived before its player was ready is not repeated.
+  for (const auto surface : presented.to_vector()) {
+    confirmations_.confirm_adoption(surface, players_.get_adopted_index(surface, log_),
+                                    get_frame_at(context_.now) + 2);
   }
   recorder_.record_tick({open_tick_, context_.now, lateness, release.index, std::move(records)});
   return presented;

@@ -85,6 +85,7 @@ Result<> replay_log_records(std::string_view bytes, StoredLog& stored,
       break;
     }
     stored.hard_state = record->hard_state;
+    stored.writer = record->writer;
     stored.log.truncate_after(record->slice.previous.index);
     stored.log.merge_slice(record->slice);
     stored.tail = {offset + header->get_padded_size(), header->hash};

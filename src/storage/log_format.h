@@ -25,6 +25,8 @@ struct StoredLog {
   HardState hard_state;
   Log log;
   LogFileTail tail;
+  /// The process that wrote the last record.
+  Incarnation writer;
   /// A valid record follows an invalid one, so synced data was lost, not just a torn last write.
   bool damaged = false;
 };

@@ -6,10 +6,13 @@
 
 namespace cuelock {
 
-WriteAheadLog::WriteAheadLog(NodeContext& context, Disk& disk, std::optional<LogFileTail> stop_at)
+WriteAheadLog::WriteAheadLog(NodeContext& context, Disk& disk, std::optional<MarkedTail> marked)
     : context_(context), disk_(disk) {
   const auto bytes = disk.read_log();
-  auto stored = parse_log_file(bytes, stop_at);
+  auto stored = parse_log_file(bytes);
+  if (stored && marked && stored->tail != marked->tail && stored->writer == marked->writer) {
+    stored = parse_log_file(bytes, marked->tail);
+  }
   if (!stored) throw std::runtime_error(stored.error().message);
   log_ = std::move(stored->log);
   hard_state_ = stored->hard_state;
@@ -49,11 +52,14 @@ bool WriteAheadLog::finish_write() {
   return true;
 }
 
+bool WriteAheadLog::is_write_due() const {
+  return !in_progress_ &&
+         (durable_.last_index != log_.get_last_index() || durable_.hard_state != hard_state_);
+}
+
 void WriteAheadLog::start_write() {
+  if (!is_write_due()) return;
   const auto last_index = log_.get_last_index();
-  if (in_progress_ || (durable_.last_index == last_index && durable_.hard_state == hard_state_)) {
-    return;
-  }
   auto tail = durable_.tail;
   auto blocks = encode_log_blocks(
       {hard_state_, log_.copy_slice(durable_.last_index, last_index), context_.incarnation}, tail);

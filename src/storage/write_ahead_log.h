@@ -20,8 +20,14 @@ class WriteAheadLog {
     LogFileTail tail;
   };
 
-  /// Loads the file, discarding the records after `stop_at` if it has that record.
-  WriteAheadLog(NodeContext& context, Disk& disk, std::optional<LogFileTail> stop_at);
+  /// The last record that anything depends on, and the process that may have written one more.
+  struct MarkedTail {
+    LogFileTail tail;
+    Incarnation writer;
+  };
+
+  /// Loads the file. Discards a record that `marked.writer` wrote after `marked.tail`.
+  WriteAheadLog(NodeContext& context, Disk& disk, std::optional<MarkedTail> marked);
 
   [[nodiscard]] const Log& get_log() const { return log_; }
   [[nodiscard]] HardState& get_hard_state() { return hard_state_; }
@@ -37,7 +43,9 @@ class WriteAheadLog {
 
   /// Returns whether a write has completed since the last call.
   bool finish_write();
-  /// Starts a write if something has changed and the disk is idle.
+  /// True if something has changed and the disk is idle.
+  [[nodiscard]] bool is_write_due() const;
+  /// Starts a write if one is due.
   void start_write();
 
  private:

@@ -47,7 +47,7 @@ std::vector<MediaNeed> CueSchedule::list_media_needs(const PendingRequests& unre
     if (key.frame > horizon) break;
     collect_actions(key, cue.actions);
   }
-  for (const auto& [position, stamped] : unreleased) {
+  for (const auto& [position, stamped, reschedule_index] : unreleased) {
     const Key key{stamped.assigned_frame, position.index};
     const auto* cue = std::get_if<Cue>(&stamped.request.command);
     // A cue that sorts before an executed one has missed its frame and will be rescheduled.

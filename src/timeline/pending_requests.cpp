@@ -5,9 +5,9 @@
 namespace cuelock {
 
 std::vector<RefusedRequest> apply_reschedule(PendingRequests& requests,
-                                             const Reschedule& reschedule) {
+                                             const Reschedule& reschedule, LogIndex index) {
   std::vector<RefusedRequest> refused_requests;
-  for (auto& [position, stamped] : std::exchange(requests, {})) {
+  for (auto& [position, stamped, reschedule_index] : std::exchange(requests, {})) {
     const auto refused = std::ranges::lower_bound(reschedule.refused_entries, position.index, {},
                                                   &RefusedEntry::index);
     if (refused != reschedule.refused_entries.end() && refused->index == position.index) {
@@ -15,12 +15,13 @@ std::vector<RefusedRequest> apply_reschedule(PendingRequests& requests,
       continue;
     }
     if (position.index > reschedule.release_index) {
+      reschedule_index = index;
       stamped.assigned_frame = std::max(stamped.assigned_frame, reschedule.frame);
       stamped.skipped_surfaces =
           stamped.skipped_surfaces |
           (get_addressed_surfaces(stamped.request) & reschedule.out_of_service);
     }
-    requests.push_back({position, std::move(stamped)});
+    requests.push_back({position, std::move(stamped), reschedule_index});
   }
   return refused_requests;
 }

@@ -64,7 +64,7 @@ void Timeline::read_entries(LogIndex last) {
     } else if (const auto* reschedule = std::get_if<Reschedule>(&operation)) {
       if (reschedule->release_index < final_position_.index) request_rebuild(index);
       finalize_requests(reschedule->release_index);
-      apply_reschedule(unreleased_, *reschedule);
+      apply_reschedule(unreleased_, *reschedule, index);
       declarations_.push_back({index, reschedule->release_index, true});
     } else if (const auto* outcome = std::get_if<Outcome>(&operation)) {
       finalize_requests(outcome->last_index);
