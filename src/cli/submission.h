@@ -3,7 +3,6 @@
 // The parts shared by the commands that send requests: cue, cancel and surface.
 
 #include <boost/json/object.hpp>
-#include <boost/lexical_cast/try_lexical_convert.hpp>
 #include <functional>
 #include <string>
 #include <vector>
@@ -26,16 +25,10 @@ template <typename Value>
 CLI::Option* add_field_option(CLI::App& command, const std::string& name,
                               boost::json::object& fields, std::string_view key,
                               const std::string& description) {
-  const auto set_field = [&fields, key, name](const std::string& text) {
-    // CLI11's own conversion would read the frame number 0100 as octal.
-    Value value{};
-    if (!boost::conversion::try_lexical_convert(text, value)) {
-      throw CLI::ConversionError(text, name);
-    }
-    fields[key] = value;
-  };
-  return command.add_option_function<std::string>(name, set_field, description)
-      ->type_name(std::is_arithmetic_v<Value> ? "NUMBER" : "TEXT");
+  const auto set_field = [&fields, key](const Value& value) { fields[key] = value; };
+  // CLI11 would convert an empty argument, such as an unset shell variable, to 0.
+  return command.add_option_function<Value>(name, set_field, description)
+      ->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
 }
 
 /// --cluster, --json, --request-id and --console.

@@ -127,7 +127,7 @@ Result<ClusterStatus> ClusterClient::get_node_status(NodeId node) const {
 }
 
 Result<NodeStatus> ClusterClient::get_status() const {
-  std::optional<NodeStatus> first_answer;
+  std::optional<NodeStatus> fallback;
   std::string errors;
   for (NodeId node; node <= config_.rig.get_sink(); ++node) {
     const auto status = get_node_status(node);
@@ -135,11 +135,12 @@ Result<NodeStatus> ClusterClient::get_status() const {
       errors += fmt::format("\n  {}: {}", config_.rig.get_node_name(node), status.error().message);
     } else if (status->leader && status->standing == Standing::kAdmitted) {
       return NodeStatus{node, *status};
-    } else if (!first_answer) {
-      first_answer = {node, *status};
+    } else if (!fallback ||
+               (!status->leader && status->standing && status->standing != Standing::kAdmitted)) {
+      fallback = {node, *status};
     }
   }
-  if (first_answer) return *first_answer;
+  if (fallback) return *fallback;
   return make_error("no node returned its status; is the cluster running?{}", errors);
 }
 

@@ -41,7 +41,8 @@ class ClusterClient {
 
   /// `node` is a voter or the sink.
   [[nodiscard]] Result<ClusterStatus> get_node_status(NodeId node) const;
-  /// From the first admitted voter that knows a leader, or else from the first node that answers.
+  /// From the first admitted voter that knows a leader. Otherwise from a recovering voter without
+  /// one, whose alarm explains forced recovery, or from the first node that answers.
   [[nodiscard]] Result<NodeStatus> get_status() const;
 
   /// Polls get_status until `condition`, for example &ClusterStatus::redundant, is true.

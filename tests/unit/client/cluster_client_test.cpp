@@ -130,13 +130,16 @@ TEST_F(ClusterClientTest, ReportsAStoppedClusterAndAWrongToken) {
   EXPECT_THAT(get_error_message(client.force_recovery(NodeId(0))), HasSubstr("HTTP 401"));
 }
 
-TEST_F(ClusterClientTest, PrefersTheStatusOfAVoterWithALeader) {
+TEST_F(ClusterClientTest, PrefersAVoterWithALeaderThenARecoveringVoter) {
   status.leader.reset();
   status.ready = false;
   add_node(0);
   EXPECT_EQ(client.get_status().value().node, NodeId(0));
   EXPECT_THAT(get_error_message(client.wait_until(&ClusterStatus::ready, 0s)),
               HasSubstr("voter-0 knows no leader"));
+  status.standing = Standing::kEmpty;
+  add_node(1);
+  EXPECT_EQ(client.get_status().value().node, NodeId(1));
   status = make_healthy_status(config.rig);
   add_node(2);
   EXPECT_EQ(client.wait_until(&ClusterStatus::ready, 30s).value().node, NodeId(2));
