@@ -101,7 +101,10 @@ void Cluster::start_processes() {
   for (const auto node : nodes_) start_process(node);
 }
 
-Host& Cluster::add_duplicate_host(NodeId player) {
+Host& Cluster::get_duplicate_host(NodeId player) {
+  for (const auto& duplicate : std::span(hosts_).subspan(nodes_.size())) {
+    if (duplicate->get_id() == player) return *duplicate;
+  }
   return *hosts_.emplace_back(std::make_unique<Host>(scheduler_, random_, rig_, player));
 }
 

@@ -30,8 +30,8 @@ class Cluster {
   void start_process(NodeId node);
   /// Starts every stopped process, except on duplicate hosts.
   void start_processes();
-  /// Adds another machine with the identity of `player`. Both receive that player's messages.
-  Host& add_duplicate_host(NodeId player);
+  /// A second machine with the identity of `player`, added on first use. Both get its messages.
+  Host& get_duplicate_host(NodeId player);
   /// Ends the link and disk faults, stops the duplicate hosts and starts every other process.
   void clear_faults();
   /// Tells the observers about an injected fault.

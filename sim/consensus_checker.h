@@ -20,6 +20,10 @@ class ConsensusChecker final : public Observer {
   void observe_request(const Attempt& attempt) override;
   void observe_reply(const Attempt& attempt) override;
 
+  /// For a scenario that destroys more disks than the fault model allows, after which a new
+  /// generation may replace committed entries that were not released.
+  void forget_commits() { commit_position_ = {}; }
+
  private:
   struct Submissions {
     GlobalTime first_time;

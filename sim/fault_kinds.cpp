@@ -65,7 +65,7 @@ void FaultInjector::reboot_rig(NodeId /*node*/, Duration duration) {
 }
 
 void FaultInjector::duplicate_player(NodeId node, Duration duration) {
-  auto& host = cluster_.add_duplicate_host(node);
+  auto& host = cluster_.get_duplicate_host(node);
   host.start_process();
   schedule_step(4 * duration, [&host] { host.kill_process(); });
 }

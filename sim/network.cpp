@@ -54,7 +54,9 @@ Network::ArrivalTimes Network::route_message(NodeId source, NodeId destination,
                                              const Message& message, GlobalTime departure) {
   auto& link = links_[source.value][destination.value];
   const auto latency = random_.draw_duration(kMinLatency, max_latency_);
-  auto arrival = link.last_arrival = std::max(departure + latency, link.last_arrival);
+  auto arrival = std::max(departure + latency, link.last_arrival);
+  // A message held by a paused sender must not delay those of a process that replaces it.
+  if (departure == scheduler_.get_time()) link.last_arrival = arrival;
   if (link.faults.empty()) return {arrival};
 
   std::erase_if(link.faults,

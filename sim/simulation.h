@@ -37,6 +37,7 @@ class Simulation final : private Observer {
   void heal_and_check_progress();
 
   [[nodiscard]] Cluster& get_cluster() { return cluster_; }
+  [[nodiscard]] ConsensusChecker& get_consensus_checker() { return consensus_checker_; }
   [[nodiscard]] Triggers& get_triggers() { return triggers_; }
   [[nodiscard]] const Coverage& get_coverage() const { return coverage_; }
 

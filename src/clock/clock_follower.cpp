@@ -52,6 +52,14 @@ void ClockFollower::receive_reply(const Origin& origin, const ClockReply& reply)
   }
 }
 
+void ClockFollower::merge_bound(const ClockBound& bound) {
+  bound_.limit = std::max(bound_.limit, bound.limit);
+  if (bound.era <= bound_.era) return;
+  bound_.era = bound.era;
+  estimate_.reset();
+  missing_sample_count_ = kSettlingSampleCount;
+}
+
 void ClockFollower::poll() {
   if (estimate_) renew_clock_bound(bound_, estimate_->to_show_time(context_.now));
   const bool settling = missing_sample_count_ > 0;

@@ -15,6 +15,8 @@ class ClockFollower {
 
   void answer_probe(const Origin& origin, const ClockProbe& probe);
   void receive_reply(const Origin& origin, const ClockReply& reply);
+  /// Takes the era and limit of another node, and drops an estimate of an earlier era.
+  void merge_bound(const ClockBound& bound);
   /// Once settled it requests no wake-up of its own: probes go out with the node's other work.
   void poll();
 

@@ -58,13 +58,13 @@ std::optional<ShowTime> ReferenceClock::choose_start_time() {
   const auto collection_time =
       marked_time_ && best_sample_ ? kMarkedCollectionTime : kCollectionTime;
   if (!context_.check_deadline(first_reply_time_ + collection_time)) return std::nullopt;
-  const auto earliest = marked_time_.value_or(ShowTime());
-  if (best_sample_)
-    return std::max(earliest, ClockEstimator(*best_sample_).to_show_time(context_.now));
-  if (marked_time_ || answered_voters_.count() > context_.rig.voter_count / 2) {
-    return std::max(earliest, bound_.limit);
+  // Without a marker, only a majority of the voters is sure to know the latest era.
+  if (!marked_time_ && answered_voters_.count() <= context_.rig.voter_count / 2) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  return std::max(
+      marked_time_.value_or(ShowTime()),
+      best_sample_ ? ClockEstimator(*best_sample_).to_show_time(context_.now) : bound_.limit);
 }
 
 void ReferenceClock::probe_nodes() {

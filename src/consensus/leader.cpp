@@ -105,9 +105,10 @@ void Leader::send_requests(LogIndex commit_index, const LeaderNotice& notice) {
     for (auto& slice : log.copy_train(pipeline.sent_index, last)) {
       pipeline.sent_index = slice.get_last_index();
       const auto& progress = progress_[voter.value];
-      context_.send_message(voter, AppendRequest{store_.get_term(), std::move(slice), commit_index,
-                                                 progress.readmit_index, progress.incarnation,
-                                                 get_healthy_voters(commit_index), notice});
+      context_.send_message(voter,
+                            AppendRequest{store_.get_term(), std::move(slice), commit_index,
+                                          progress.readmit_index, progress.incarnation,
+                                          get_healthy_voters(commit_index), notice, ++sent_count_});
     }
   }
 }

@@ -57,6 +57,7 @@ class Leader {
   LogIndex first_index_;
   std::vector<Progress> progress_;
   std::vector<Pipeline> pipelines_;
+  std::int64_t sent_count_ = 0;
   LogIndex sent_commit_index_;
   bool sent_accepting_ = false;
   LocalTime next_heartbeat_time_ = kDistantPast;

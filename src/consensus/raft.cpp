@@ -72,11 +72,14 @@ void Raft::handle_append(const Origin& origin, const AppendRequest& request) {
   }
   observe_term(request.term);
   timer_.observe_leader(origin.node);
-  notice_ = request.notice;
-  healthy_voters_ = request.healthy_voters;
   auto& follower = become_follower();
   follower.leader = origin.node;
   follower.reply_due = true;
+  if (request.sequence >= follower.last_sequence) {
+    follower.last_sequence = request.sequence;
+    notice_ = request.notice;
+    healthy_voters_ = request.healthy_voters;
+  }
   if (request.readmit_incarnation == context_.incarnation && follower.readmit_index == LogIndex()) {
     follower.readmit_index = request.readmit_index;
   }

@@ -41,6 +41,7 @@ class Raft {
  private:
   struct Follower {
     std::optional<NodeId> leader;
+    std::int64_t last_sequence = 0;
     /// The log matches the leader's up to here.
     LogIndex received_index;
     LogIndex reported_durable_index;

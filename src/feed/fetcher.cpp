@@ -20,6 +20,11 @@ Fetcher::Fetcher(NodeContext& context, const Log& log, std::vector<NodeId> fallb
 
 void Fetcher::announce_position(NodeId source, LogPosition position) {
   if (position <= log_.get_last_position()) return;
+  if (log_.get_last_position() >= target_) {
+    // Forced fetches may have backed off, but this gap is new.
+    attempt_count_ = 0;
+    next_fetch_time_ = kDistantPast;
+  }
   target_ = std::max(target_, position);
   if (source != context_.rig.get_sink() ||
       position.index - log_.get_last_index() <= kMaxSinkRepairEntryCount) {

@@ -1,7 +1,8 @@
 #pragma once
 
 // Every message may be lost, duplicated, delayed or reordered. Most carry state, not events, so
-// that repeating the latest one repairs any loss.
+// that repeating the latest one repairs any loss. Where an old state must not replace a newer one,
+// the message has a `sequence`, which its sender increments.
 
 #include <compare>
 #include <optional>
@@ -14,6 +15,15 @@
 #include "model/status.h"
 
 namespace cuelock {
+
+/// What a node stores about the show clock for a restart of the whole rig.
+struct ClockBound {
+  /// The show time at which the clock last started without a running node to copy it from.
+  ShowTime era;
+  /// A show time that the clock has not reached.
+  ShowTime limit;
+  bool operator==(const ClockBound&) const = default;
+};
 
 // Consensus: voter to voter.
 
@@ -37,6 +47,8 @@ struct VoteReply {
 struct LeaderNotice {
   LogPosition release;
   bool accepting = false;
+  /// Followers store it with the entries, so a majority knows an era before it is presented.
+  ClockBound clock_bound;
   bool operator==(const LeaderNotice&) const = default;
 };
 
@@ -49,6 +61,7 @@ struct AppendRequest {
   Incarnation readmit_incarnation;
   VoterSet healthy_voters;
   LeaderNotice notice;
+  std::int64_t sequence = 0;
 };
 
 struct AppendReply {
@@ -99,6 +112,7 @@ struct ReleaseRequest {
   LogIndex decided_index;
   SurfaceSet out_of_service;
   VoterSet healthy_voters;
+  std::int64_t sequence = 0;
 
   bool operator==(const ReleaseRequest&) const = default;
 };
@@ -113,6 +127,7 @@ struct ReleaseReport {
   /// The results above the request's `decided_index`.
   Outcome outcome;
   SurfaceSet dark_surfaces;
+  std::int64_t sequence = 0;
 
   bool operator==(const ReleaseReport&) const = default;
 };
@@ -125,6 +140,7 @@ struct SinkStatus {
   bool presenting = false;
   bool frame_log_failing = false;
   std::vector<SurfaceStatus> surfaces;
+  ShowTime sent_at;
 
   bool operator==(const SinkStatus&) const = default;
 };
@@ -171,15 +187,6 @@ struct RecordRequest {
 
 struct ClockProbe {
   LocalTime sent_at;
-};
-
-/// What a node stores about the show clock for a restart of the whole rig.
-struct ClockBound {
-  /// The show time at which the clock last started without a running node to copy it from.
-  ShowTime era;
-  /// A show time that the clock has not reached.
-  ShowTime limit;
-  bool operator==(const ClockBound&) const = default;
 };
 
 struct ClockReply {

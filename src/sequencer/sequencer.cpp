@@ -38,6 +38,8 @@ void Sequencer::receive_report(NodeId sender, const ReleaseReport& report) {
     start_round();
     return;
   }
+  if (is_round_open() && report.sequence < report_sequence_) return;
+  report_sequence_ = report.sequence;
   sink_clock_era_ = report.clock_era;
   dark_surfaces_ = report.dark_surfaces;
   if (report.release.index > release_index_) {

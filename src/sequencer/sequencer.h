@@ -51,6 +51,7 @@ class Sequencer {
   LogIndex release_index_;
   int miss_count_ = 0;
 
+  std::int64_t report_sequence_ = 0;
   ShowTime sink_clock_era_;
   SurfaceSet dark_surfaces_;
   LocalTime presenting_time_ = kDistantPast;

@@ -9,10 +9,12 @@ constexpr Duration kRelayDelay = 8ms;
 
 }  // namespace
 
-void SinkLink::send_request(const ReleaseRequest& request, bool awaiting_report) {
+void SinkLink::send_request(ReleaseRequest request, bool awaiting_report) {
+  request.sequence = sent_request_.sequence;
   if (request != sent_request_) next_send_time_ = context_.now;
   const auto interval = awaiting_report ? kRetransmitInterval : kIdleInterval;
   if (!context_.check_interval(next_send_time_, interval)) return;
+  ++request.sequence;
   sent_request_ = request;
   unanswered_since_ = std::min(unanswered_since_, context_.now);
 

@@ -11,7 +11,7 @@ class SinkLink {
   explicit SinkLink(NodeContext& context) : context_(context) {}
 
   /// Sends `request` if it has changed or is due. It is due sooner while `awaiting_report`.
-  void send_request(const ReleaseRequest& request, bool awaiting_report);
+  void send_request(ReleaseRequest request, bool awaiting_report);
   void observe_report(NodeId sender);
 
  private:

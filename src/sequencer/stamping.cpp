@@ -9,6 +9,8 @@ namespace {
 /// delay every other unreleased cue too.
 constexpr Duration kMinReleaseBudget = 5ms;
 constexpr int kMaxBackoffExponent = 8;
+/// New cues queue behind a Reschedule, so this is how long they can be late after a fault ends.
+constexpr Duration kMaxBackoff = 800ms;
 
 std::optional<Refusal> find_refusal(const StampedRequest& stamped, ShowFrame frame,
                                     const StampInputs& inputs) {
@@ -57,7 +59,9 @@ Operation stamp_request(const ReceivedRequest& received, const StampInputs& inpu
 }
 
 Reschedule make_reschedule(LogIndex release_index, int miss_count, const StampInputs& inputs) {
-  const auto backoff_frames = (1 << std::clamp(miss_count - 1, 0, kMaxBackoffExponent)) - 1;
+  const auto backoff_frames =
+      std::min<std::int64_t>((1 << std::clamp(miss_count - 1, 0, kMaxBackoffExponent)) - 1,
+                             inputs.rig.frame_rate.count_frames(kMaxBackoff));
   Reschedule reschedule{
       release_index,
       inputs.rig.get_first_open_frame(inputs.now + kMinReleaseBudget) + backoff_frames,

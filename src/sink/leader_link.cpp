@@ -8,11 +8,6 @@ namespace {
 constexpr Duration kRouteTimeout = 50ms;
 constexpr Duration kLeaderTimeout = 200ms;
 
-/// Increases with every change that the cue path depends on, so it orders reordered requests.
-auto get_progress(const ReleaseRequest& request) {
-  return std::tie(request.round, request.reschedule_index, request.limit, request.decided_index);
-}
-
 }  // namespace
 
 LeaderLink::LeaderLink(NodeContext& context) : context_(context) {
@@ -22,13 +17,16 @@ LeaderLink::LeaderLink(NodeContext& context) : context_(context) {
 void LeaderLink::receive_request(NodeId sender, const ReleaseRequest& request) {
   delivery_times_.at(sender.value) = context_.now;
   report_due_ = true;
-  if (get_progress(request) < get_progress(request_)) return;
+  if (std::tie(request.round, request.sequence) < std::tie(request_.round, request_.sequence))
+    return;
   request_ = request;
   request_time_ = context_.now;
 }
 
-void LeaderLink::send_report(const ReleaseReport& report) {
+void LeaderLink::send_report(ReleaseReport report) {
+  report.sequence = sent_report_.sequence;
   if (!std::exchange(report_due_, false) && report == sent_report_) return;
+  ++report.sequence;
   sent_report_ = report;
   for (NodeId voter; voter.value < context_.rig.voter_count; ++voter) {
     if (context_.now - delivery_times_.at(voter.value) < kRouteTimeout)

@@ -14,7 +14,7 @@ class LeaderLink {
 
   void receive_request(NodeId sender, const ReleaseRequest& request);
   /// Sends `report` if it has changed or a request is unanswered.
-  void send_report(const ReleaseReport& report);
+  void send_report(ReleaseReport report);
 
   /// The latest request of the highest round.
   [[nodiscard]] const ReleaseRequest& get_request() const { return request_; }

@@ -208,7 +208,8 @@ void Sink::report_to_voters() {
     context_.multicast_message(
         context_.rig.list_nodes(Role::kVoter),
         SinkStatus{release, std::max(request.round.term, log_.get_last_position().term),
-                   presenting_, recorder_.is_failing(), switcher_.get_statuses()});
+                   presenting_, recorder_.is_failing(), switcher_.get_statuses(),
+                   clock_.to_show_time(context_.now)});
   }
 }
 

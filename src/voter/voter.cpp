@@ -68,6 +68,7 @@ void Voter::handle_release_report(const Origin& origin, const ReleaseReport& rep
 }
 
 void Voter::handle_sink_status(const SinkStatus& status) {
+  if (is_sink_reachable() && status.sent_at < sink_status_.sent_at) return;
   sink_status_ = status;
   sink_status_time_ = context_.now;
   release_ = std::max(release_, status.release);
@@ -86,6 +87,7 @@ void Voter::adopt_released_entries(const FeedUpdate& update) {
 }
 
 void Voter::poll() {
+  if (raft_.get_leader() && !raft_.is_leader()) clock_.merge_bound(raft_.get_notice().clock_bound);
   clock_.poll();
   store_.get_hard_state().clock_bound = clock_.get_bound();
 
@@ -106,7 +108,7 @@ void Voter::poll() {
   poll_gateway();
   if (sequencer_) sequencer_->poll(raft_.get_commit_index(), raft_.get_healthy_voters());
 
-  raft_.flush({release_, sequencer_ && sequencer_->is_accepting()});
+  raft_.flush({release_, sequencer_ && sequencer_->is_accepting(), clock_.get_bound()});
   publisher_.publish_entries(raft_.get_healthy_voters(), raft_.is_leader(),
                              raft_.get_commit_index(), release_);
 }

@@ -14,9 +14,9 @@ CUELOCK_MAP_FIELDS(LogRecord, hard_state, slice, writer)
 
 CUELOCK_MAP_FIELDS(VoteRequest, term, last_position, pre_vote)
 CUELOCK_MAP_FIELDS(VoteReply, term, candidate, pre_vote, granted, standing)
-CUELOCK_MAP_FIELDS(LeaderNotice, release, accepting)
+CUELOCK_MAP_FIELDS(LeaderNotice, release, accepting, clock_bound)
 CUELOCK_MAP_FIELDS(AppendRequest, term, slice, commit_index, readmit_index, readmit_incarnation,
-                   healthy_voters, notice)
+                   healthy_voters, notice, sequence)
 CUELOCK_MAP_FIELDS(AppendReply, term, received_index, durable_index, resend_after, standing,
                    sync_duration)
 CUELOCK_MAP_FIELDS(Handover, term)
@@ -24,11 +24,11 @@ CUELOCK_MAP_FIELDS(ReceivedRequest, request, received_frame)
 CUELOCK_MAP_FIELDS(ForwardedRequests, requests)
 CUELOCK_MAP_FIELDS(Round, term, counter)
 CUELOCK_MAP_FIELDS(ReleaseRequest, leader, round, sink_incarnation, reschedule_index, limit,
-                   decided_index, out_of_service, healthy_voters)
+                   decided_index, out_of_service, healthy_voters, sequence)
 CUELOCK_MAP_FIELDS(ReleaseReport, round, sink_incarnation, clock_era, presenting, release, outcome,
-                   dark_surfaces)
+                   dark_surfaces, sequence)
 CUELOCK_MAP_FIELDS(SurfaceStatus, epoch, takeover_frame, on_air, standby, dark, content_differs)
-CUELOCK_MAP_FIELDS(SinkStatus, release, term, presenting, frame_log_failing, surfaces)
+CUELOCK_MAP_FIELDS(SinkStatus, release, term, presenting, frame_log_failing, surfaces, sent_at)
 CUELOCK_MAP_FIELDS(FeedUpdate, slice, target, release, continued)
 CUELOCK_MAP_FIELDS(FetchRequest, positions)
 CUELOCK_MAP_FIELDS(FrameRecord, show_frame, epoch, cue_sequence, history_hash, content_hash)

@@ -42,7 +42,7 @@ TEST_F(TakeoverTest, PrimaryThatResumesAfter400MsIsFencedAndBecomesStandby) {
 TEST_F(TakeoverTest, SecondProcessInOneSlotGetsItsOwnEpoch) {
   start_cluster();
   const auto before = get_surface_status(kSurface0);
-  cluster_->add_duplicate_host(*before.on_air).start_process();
+  cluster_->get_duplicate_host(*before.on_air).start_process();
   advance_time(kCatchUpTimeout);
   EXPECT_EQ(get_surface_status(kSurface0).epoch, before.epoch);
 

@@ -133,6 +133,39 @@ TEST_F(VoterRecoveryTest, TwoEmptyDisksAfterPowerLossNeedAUnanimousElection) {
   EXPECT_GT(get_generation(), 0);
 }
 
+TEST_F(VoterRecoveryTest, VotersThatAllLostTheirDisksCopyTheLogFromTheSink) {
+  start_cluster();
+  acknowledge_cue();
+  cut_power(voters_);
+  for (const auto voter : voters_) get_disk(voter).replace_content("");
+  simulation_->get_consensus_checker().forget_commits();
+  start_nodes(voters_);
+  expect_recovery();
+  EXPECT_EQ(blank_count_, 0);
+}
+
+TEST_F(VoterRecoveryTest, ForcedRecoveryReplacesCommittedEntriesButKeepsReleasedCues) {
+  start_cluster(make_rig(3, 1));
+  const auto old_leader = get_leader();
+  const auto followers = list_followers();
+  kill_nodes({followers[1]});
+  acknowledge_cue();
+
+  isolate_nodes({old_leader});
+  kill_nodes({followers[0]});
+  get_disk(followers[0]).replace_content("");
+  start_nodes(followers);
+  expect_no_leader();
+  simulation_->get_consensus_checker().forget_commits();
+  for (const auto voter : followers) cluster_->get_host(voter).force_recovery();
+  expect_recovery();
+
+  cluster_->clear_faults();
+  advance_time(kRecoveryTimeout);
+  EXPECT_TRUE(simulation_->get_coverage().event_counts.contains("committed_entries_replaced"));
+  EXPECT_EQ(send_request(cue_, old_leader), reply_);
+}
+
 TEST_F(VoterRecoveryTest, OperatorForcesRecoveryWithABareMajority) {
   start_cluster();
   acknowledge_cue();

@@ -1,0 +1,135 @@
+// One scenario for each defect in journal/simulator-findings.md.
+
+#include "sim/scenario.h"
+
+namespace cuelock::sim {
+namespace {
+
+using RegressionTest = Scenario;
+
+TEST_F(RegressionTest, RigRestartsWithAnUnreleasedCueForASurfaceWithoutPlayers) {
+  start_cluster();
+  kill_nodes(list_players(kSurface0));
+  const auto cue = make_scheduled_cue(100'000);
+  cluster_->submit_request(get_leader(), cue);
+  advance_time(10ms);
+  cut_power(nodes_);
+  get_disk(sink_).replace_content("");
+  start_nodes(exclude_nodes(nodes_, list_players(kSurface0)));
+
+  advance_until([&] { return get_surface_status(kSurface1).on_air.has_value(); }, 3s);
+  EXPECT_THAT(send_request(cue), IsRefused(RefusalReason::kSurfaceDark));
+}
+
+TEST_F(RegressionTest, DeposedLeaderWithAShortConflictingSuffixCatchesUp) {
+  start_cluster();
+  const auto old_leader = get_leader();
+  isolate_nodes({old_leader}, 500ms);
+  const auto& attempt = cluster_->submit_request(old_leader, make_scheduled_cue(60));
+  EXPECT_THAT(wait_for_reply(attempt), IsOnTime());
+  EXPECT_LT(attempt.replied_at - attempt.sent_at, 530ms);
+}
+
+TEST_F(RegressionTest, BackoffAfterManyMissedCutoffsDoesNotOutlastTheFault) {
+  start_cluster();
+  cluster_->get_network().add_fault(players_, {sink_},
+                                    {.loss_percent = 100, .filter = is_message<PlayerReport>}, 5s);
+  auto cue = make_cue();
+  cue.max_delay_frames = 1000;
+  cluster_->submit_request(get_leader(), cue);
+  advance_time(5s + kRecoveryTimeout);
+  EXPECT_THAT(send_request(make_cue()), IsOnTime());
+}
+
+TEST_F(RegressionTest, DelayedSinkStatusDoesNotReplaceANewerOne) {
+  start_cluster();
+  kill_nodes(list_players(kSurface0));
+  cluster_->get_network().add_fault({sink_}, voters_, {.clogged = true}, 1s);
+  advance_time(300ms);
+  cluster_->clear_faults();
+  advance_time(701ms);
+  EXPECT_TRUE(get_status(get_leader()).ready);
+}
+
+TEST_F(RegressionTest, DelayedReleaseReportDoesNotMakeASurfaceDarkAgain) {
+  start_cluster();
+  kill_nodes(list_players(kSurface0));
+  advance_time(300ms);
+  cluster_->get_network().add_fault({sink_}, voters_, {.clogged = true}, 1s);
+  advance_time(50ms);
+  cluster_->clear_faults();
+  advance_time(951ms);
+  EXPECT_THAT(send_request(make_cue()), IsOnTime());
+}
+
+TEST_F(RegressionTest, DelayedMessagesOfTheLeaderDoNotReplaceNewerOnes) {
+  start_cluster(make_rig(3, 1));
+  const auto followers = list_followers();
+  kill_nodes({followers[0]});
+  advance_time(300ms);
+  cluster_->get_network().add_fault({get_leader()}, nodes_, {.clogged = true}, 1s);
+  cluster_->submit_request(get_leader(), make_cue());
+  advance_time(10ms);
+  cluster_->clear_faults();
+  advance_time(989ms);
+  for (auto elapsed = 0us; elapsed < 3ms; elapsed += 100us) {
+    advance_time(100us);
+    ASSERT_TRUE(get_status(followers[1]).redundant);
+    ASSERT_TRUE(get_status(sink_).redundant);
+  }
+}
+
+TEST_F(RegressionTest, PlayerThatAwaitedAReleaseFetchesANewGapAtOnce) {
+  start_cluster();
+  // The sink does not wait for this surface, and its players get entries only by fetching.
+  EXPECT_THAT(send_request(make_request(ServiceChange{kSurface0, false})), IsAcknowledged());
+  for (int round = 0; round < 40; ++round) {
+    const auto leader = get_leader();
+    cut_links(voters_, {sink_}, 100ms + (round * 1ms));
+    const auto& attempt = cluster_->submit_request(list_followers().front(), make_cue());
+    advance_time(5ms);
+    cut_links(list_players(kSurface0), voters_, 300ms);
+    kill_nodes({leader});
+    EXPECT_THAT(wait_for_reply(attempt), IsDeferred());
+    start_nodes({leader});
+    advance_time(500ms);
+  }
+  EXPECT_EQ(blank_count_, 0);
+}
+
+TEST_F(RegressionTest, RebootedSinkDoesNotInheritAnEarlierEraFromAnIsolatedPlayer) {
+  start_cluster();
+  const auto survivor = players_.front();
+  isolate_nodes({survivor}, 3s);
+  cut_power(exclude_nodes(nodes_, {survivor}));
+  start_nodes(nodes_);
+  advance_time(3s);
+  const auto tick = last_tick_;
+
+  cut_power({sink_});
+  get_disk(sink_).replace_content("");
+  isolate_nodes({survivor, sink_}, 500ms);
+  start_nodes({sink_});
+  advance_time(1500ms);
+  EXPECT_GT(last_tick_, tick);
+}
+
+TEST_F(RegressionTest, SecondPowerLossBeforeTheClockLimitIsSyncedRepeatsNoTick) {
+  start_cluster();
+  cut_power(nodes_);
+  cluster_->get_network().add_fault(nodes_, exclude_nodes(voters_, {voters_[0]}),
+                                    {.loss_percent = 100, .filter = is_message<ClockReply>}, 1s);
+  start_nodes(nodes_);
+  advance_time(1s);
+  ASSERT_TRUE(get_status(sink_).presenting);
+  const auto tick = last_tick_;
+
+  cut_power(nodes_);
+  get_disk(sink_).replace_content("");
+  start_nodes(exclude_nodes(nodes_, {voters_[0]}));
+  advance_until([&] { return last_tick_ != tick; }, kRecoveryTimeout);
+  EXPECT_GT(last_tick_, tick);
+}
+
+}  // namespace
+}  // namespace cuelock::sim
