@@ -28,7 +28,7 @@
 #define RESTARTS 1
 #endif
 #ifndef FEED
-#define FEED 0 /* If 0, every node holds every entry, which permits more releases in fewer states. */
+#define FEED 0 /* If 0, every node holds every entry: more releases, in fewer states. */
 #endif
 #ifndef POWER_LOSS
 #define POWER_LOSS 0 /* If 1, a restart of the sink may lose its marker and its release. */
@@ -69,6 +69,7 @@ PROPERTY unreachable;
 #define FRAME(position, request) schedule[(position) * REQUESTS + (request)]
 #define IS_FRAME(value) ((value) >= 1 && (value) <= FRAMES)
 #define LAST (REQUESTS - 1)
+#define IS_CANCEL(request) (CANCEL && (request) == LAST)
 #define RUN_FRAME(position, request) \
   (CANCEL && (request) == 0 && IS_FRAME(FRAME(position, LAST)) -> 0 : FRAME(position, request))
 byte schedule[TERMS * LOG_SIZE * REQUESTS];
@@ -118,6 +119,7 @@ byte sink_round;
 bool presenting = true;
 byte released_by[REQUESTS]; /* The index of the first release that contained the request. */
 byte results[REQUESTS];
+byte lost_index; /* The highest release that a power loss has erased. */
 
 byte current_frame; /* The last frame whose cutoff has passed. */
 
@@ -147,8 +149,9 @@ active proctype monitor() {
          CHECK(release_is_held, HAS_ENTRIES(n, release[SINK]))
        }
        for (r : 0 .. LAST) {
-         CHECK(acknowledged_runs, IMPLIES(HAS_PASSED(answers[r]) && !IS_OVERRIDDEN(r),
-                                          ran_everywhere[r] & BIT(answers[r])));
+         CHECK(acknowledged_runs,
+               IMPLIES(HAS_PASSED(answers[r]) && !IS_CANCEL(r) && !IS_OVERRIDDEN(r),
+                       ran_everywhere[r] & BIT(answers[r])));
          if
          :: !release_lost[r] || IS(LIMIT_LOST_RELEASE) ->
             CHECK(refused_never_runs, IMPLIES(answers[r] == REFUSED, !presented[r]))

@@ -51,7 +51,7 @@ inline stamp_request(frame) {
   printf("term %d stamps request %d with frame %d\n", term, r, frame);
   SELF.request_index[r] = SELF.last_index;
   FRAME(TAIL, r) =
-      (CANCEL && r == LAST && frame >= FRAME(TAIL, 0) && !IS(STAMP_LATE_CANCEL) -> REFUSED : frame)
+      (IS_CANCEL(r) && frame >= FRAME(TAIL, 0) && !IS(STAMP_LATE_CANCEL) -> REFUSED : frame)
 }
 
 /* `refused_set` stands for max_delay_frames and dark surfaces. */
@@ -67,7 +67,7 @@ inline append_reschedule(frame, refused_set) {
     :: SELF.request_index[r] > value ->
        FRAME(TAIL, r) = (refused_set & BIT(r) -> REFUSED : MAX(FRAME(TAIL, r), frame));
        if
-       :: CANCEL && r == LAST && FRAME(TAIL, r) >= FRAME(TAIL, 0) && !IS(MOVE_CANCEL_PAST_TARGET) ->
+       :: IS_CANCEL(r) && FRAME(TAIL, r) >= FRAME(TAIL, 0) && !IS(MOVE_CANCEL_PAST_TARGET) ->
           FRAME(TAIL, r) = REFUSED
        :: else
        fi
@@ -137,6 +137,11 @@ proctype leader(byte term) {
   :: d_step { IS(RELEASE_UNCOMMITTED) && REQUEST.incarnation -> REQUEST.limit = SELF.last_index }
   :: d_step {
        IS(KEEP_ROUND_AFTER_RESTART) && REQUEST.incarnation -> REQUEST.incarnation = sink_incarnation
+     }
+  /* The leader may have heard of a release that the sink has since lost. */
+  :: d_step {
+       REPORT.incarnation && !REQUEST.incarnation && lost_index > REPORT.release_index ->
+       REPORT.release_index = lost_index
      }
   /* A timeout can open a round at any time. */
   :: d_step { IS_ELECTED(term) && opened_count < ROUNDS -> open_round(SELF.round + 1) }

@@ -37,6 +37,7 @@ inline try_release(number, index) {
   (INDEX(release[node]) >= released_by[request] || IS(CONFIRM_ON_HOLD) || \
    IS(CONFIRM_BY_CUE_INDEX) && FRAME(release[node], request))
 
+/* A cancel requires no surface, so its release confirms it. */
 inline try_confirm(request) {
   value = FRAME(release[SINK], request);
   node_count = 0;
@@ -45,7 +46,7 @@ inline try_confirm(request) {
                  (HAS_ADOPTED(n, request) && (value > current_frame || IS(CONFIRM_AFTER_RENDER)))
   }
   if
-  :: node_count >= (IS(CONFIRM_ANY_SURFACE) -> 1 : SURFACES) ||
+  :: node_count >= (IS(CONFIRM_ANY_SURFACE) -> 1 : SURFACES) || IS_CANCEL(request) ||
      ran_everywhere[request] & BIT(value) /* The sink has presented the frame. */ ->
      results[request] = CONFIRMED
   :: else
@@ -63,6 +64,7 @@ inline restart_sink(loses_release) {
   sink_round = 0;
   if
   :: loses_release ->
+     lost_index = (POWER_LOSS -> MAX(lost_index, INDEX(release[SINK])) : 0);
      release[SINK] = 0;
      presenting = IS(PRESENT_WITHOUT_MARKER)
   :: else

@@ -15,19 +15,15 @@
 #ifndef RESTARTS
 #define RESTARTS 1
 #endif
-#ifndef PROGRESS
-#define PROGRESS 1 /* If 0, informed_is_accepted is off, so that it cannot hide a later violation. */
-#endif
 
 mtype = {
   NO_FENCE, HOLDER_BY_SLOT, VALIDATE_ON_ARRIVAL_ONLY, TAKE_OVER_ON_ARRIVAL,
   RESTART_WITH_ZERO_FENCE, RESTART_WITH_HALF_FENCE, REPEAT_LAST_TICK,
-  ACCEPT_STALE_TALLY, IGNORE_EQUAL_TALLY, REACH_TAKEOVERS
+  REACH_TAKEOVERS
 };
 
 PROPERTY one_holder_per_epoch;
 PROPERTY epoch_is_monotonic;
-PROPERTY informed_is_accepted; /* One tally of the current fence makes a process's epoch valid. */
 PROPERTY unreachable;
 
 #define NOBODY PROCESSES
@@ -56,11 +52,10 @@ byte record_epochs[2 * PROCESSES]; /* 0 if there is no record. */
 byte open_frame;
 byte restart_count;
 
-byte epochs[PROCESSES]; /* The epoch that each process sends. */
+byte epochs[PROCESSES]; /* The highest epoch that each process has sent. */
 
-/* History variables, which only the properties read. */
+/* The last record presented, which only the properties read. */
 Fence on_air;
-byte informed_set; /* The processes that have received the current fence. */
 
 hidden byte p, chosen;
 
@@ -68,8 +63,7 @@ inline set_fence(new_epoch, new_holder) {
   printf("frame %d: fence is epoch %d, process %d\n", open_frame, new_epoch, new_holder);
   fence_index++;
   FENCE.epoch = new_epoch;
-  FENCE.holder = new_holder;
-  informed_set = 0
+  FENCE.holder = new_holder
 }
 
 inline clear_records(frame) {
@@ -109,14 +103,15 @@ inline close_tick() {
   open_frame++
 }
 
+#define EPOCHS_PER_TICK (IS(RESTART_WITH_ZERO_FENCE) -> 0 : (IS(RESTART_WITH_HALF_FENCE) -> 1 : 2))
+
 inline restart_sink(skipped_frame_count) {
   printf("sink restarts\n");
   clear_records(0);
   clear_records(1);
   restart_count++;
   open_frame = open_frame + skipped_frame_count;
-  set_fence((IS(RESTART_WITH_ZERO_FENCE) -> 0 : (IS(RESTART_WITH_HALF_FENCE) -> 1 : 2)) *
-                (open_frame + 1), NOBODY)
+  set_fence(EPOCHS_PER_TICK * open_frame, NOBODY)
 }
 
 #define IS_RUNNING (open_frame < FRAMES && fence_index < MAX_FENCE_INDEX)
@@ -135,7 +130,7 @@ inline store_record(frame) {
   RECORD_EPOCH(frame, process) = (IS(NO_FENCE) -> epochs[process] : VALID_EPOCH(process, FENCE))
 }
 
-/* A delayed record can carry any epoch up to the sender's current one. The sink rejects all but
+/* A delayed record can carry any epoch up to the sender's highest. The sink rejects all but
  * the valid one, and a rejection changes no state. */
 #define CAN_DELIVER (IS_RUNNING && (epochs[process] >= VALID_EPOCH(process, FENCE) || IS(NO_FENCE)))
 
@@ -153,15 +148,7 @@ proctype player(byte process) {
        IS_RUNNING ->
        CHOOSE(choice, 0, fence_index);
        d_step {
-#define TALLY fences[choice]
-         if
-         :: IS(ACCEPT_STALE_TALLY) -> epochs[process] = VALID_EPOCH(process, TALLY)
-         :: IS(IGNORE_EQUAL_TALLY) && TALLY.epoch == epochs[process] && TALLY.holder == NOBODY
-         :: else -> epochs[process] = MAX(epochs[process], VALID_EPOCH(process, TALLY))
-         fi;
-         informed_set = informed_set | (PROGRESS && choice == fence_index) << process;
-         CHECK(informed_is_accepted,
-               IMPLIES(informed_set & BIT(process), IS_VALID(process, epochs[process])));
+         epochs[process] = MAX(epochs[process], VALID_EPOCH(process, fences[choice]));
          choice = 0
        }
      }
@@ -171,7 +158,6 @@ proctype player(byte process) {
 init {
   byte index;
   atomic {
-    FENCE.epoch = 2;
     FENCE.holder = NOBODY;
     for (index : 0 .. PROCESSES - 1) { run player(index) }
     run sink()

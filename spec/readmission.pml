@@ -56,7 +56,8 @@ PROPERTY unreachable;
   (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1))
 #define QUORUM(kind) ((kind) == UNANIMOUS -> VOTERS : MAJORITY + ((kind) == COLD))
 #define MIN_STANDING(kind) \
-  ((kind) == ORDINARY -> ADMITTED : ((kind) == COLD && !IS(COLD_COUNTS_EMPTY) -> UNVERIFIED : EMPTY))
+  ((kind) == ORDINARY -> ADMITTED \
+                      : ((kind) == COLD && !IS(COLD_COUNTS_EMPTY) -> UNVERIFIED : EMPTY))
 #define GENERATION_SIZE 8
 
 /* In place of incarnation numbers, a restart replaces every reference to the voter with ENDED. */
@@ -279,7 +280,8 @@ proctype peer_steps(byte self; byte peer) {
 /* Replication. */
 
 #define ENTRY entries[entry]
-#define LEADS(voter) (voters[(voter) % VOTERS].role == LEADER && voters[(voter) % VOTERS].term == ENTRY.term)
+#define LEADS(voter) \
+  (voters[(voter) % VOTERS].role == LEADER && voters[(voter) % VOTERS].term == ENTRY.term)
 
 inline commit_entry() {
   printf("voter %d commits entry %d\n", self, entry);
