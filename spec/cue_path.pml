@@ -117,7 +117,6 @@ byte release[SURFACES + 1];
 byte sink_incarnation = 1;
 byte sink_round;
 bool presenting = true;
-byte released_by[REQUESTS]; /* The index of the first release that contained the request. */
 byte results[REQUESTS];
 byte lost_index; /* The highest release that a power loss has erased. */
 

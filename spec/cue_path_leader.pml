@@ -101,7 +101,8 @@ inline answer_requests(index) {
     if
     :: value == REFUSED || SELF.outcome[r] && SELF.outcome_index[r] <= index ||
        IS(ACT_ON_COMMIT) && value ->
-       value = (SELF.outcome[r] == UNCONFIRMED && !IS(ACT_ON_COMMIT) -> UNCONFIRMED : value);
+       value = (value != REFUSED && SELF.outcome[r] == UNCONFIRMED && !IS(ACT_ON_COMMIT)
+                -> UNCONFIRMED : value);
        printf("term %d answers request %d with %d\n", term, r, value);
        CHECK(answer_is_final, answers[r] == 0 || answers[r] == value);
        answers[r] = value

@@ -25,7 +25,6 @@ inline try_release(number, index) {
   }
   if
   :: permitted ->
-     for (r : 0 .. LAST) { released_by[r] = (IS_NEWLY_RELEASED(r) -> index : released_by[r]) }
      printf("sink releases index %d in round %d\n", index, number);
      release[SINK] = position;
      presenting = true
@@ -33,8 +32,9 @@ inline try_release(number, index) {
   fi
 }
 
+/* The player's release contains the cue and every Reschedule that moved it. */
 #define HAS_ADOPTED(node, request) \
-  (INDEX(release[node]) >= released_by[request] || IS(CONFIRM_ON_HOLD) || \
+  (FRAME(release[node], request) == FRAME(release[SINK], request) || IS(CONFIRM_ON_HOLD) || \
    IS(CONFIRM_BY_CUE_INDEX) && FRAME(release[node], request))
 
 /* A cancel requires no surface, so its release confirms it. */
@@ -56,7 +56,6 @@ inline try_confirm(request) {
 inline restart_sink(loses_release) {
   for (r : 0 .. LAST) {
     results[r] = 0;
-    released_by[r] = (loses_release -> 0 : released_by[r]);
     release_lost[r] = release_lost[r] || POWER_LOSS && loses_release && FRAME(release[SINK], r)
   }
   printf("sink restarts, loses_release %d\n", loses_release);
@@ -87,8 +86,9 @@ proctype request_receiver(byte number) {
 proctype result_tracker(byte request) {
   do
   :: d_step { !results[request] && IS_FRAME(FRAME(release[SINK], request)) -> try_confirm(request) }
+  /* The frame has passed or a surface is dark. */
   :: d_step {
-       !results[request] && HAS_PASSED(FRAME(release[SINK], request)) ->
+       !results[request] && IS_FRAME(FRAME(release[SINK], request)) ->
        results[request] = UNCONFIRMED
      }
   od

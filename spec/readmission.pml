@@ -30,8 +30,8 @@
 mtype = {
   NO_MARKER, COUNT_EMPTY_VOTES, COUNT_RECOVERING_ACKS, ADMIT_BEFORE_COMMIT, ADMIT_WITHOUT_LOG,
   READMIT_BY_NAME, VOTE_BY_NAME, COLD_VOTE_BY_MAJORITY, COLD_COMMIT_BY_MAJORITY, COLD_COUNTS_EMPTY,
-  KEEP_GENERATION, IGNORE_SINK_GENERATION, LIMIT_TWO_ROLLBACKS, LIMIT_SINK_MISSES_TERM,
-  LIMIT_LOSS_WHILE_FORCED, REACH_READMITTED
+  ELECTOR_BY_NAME, KEEP_GENERATION, IGNORE_SINK_GENERATION, LIMIT_TWO_ROLLBACKS,
+  LIMIT_SINK_MISSES_TERM, LIMIT_LOSS_WHILE_FORCED, REACH_READMITTED
 };
 
 PROPERTY one_leader_per_term;
@@ -85,7 +85,8 @@ typedef Voter {
   byte standing = ADMITTED;
   byte role;
   byte kind; /* Of its election, if it is a candidate or a leader. */
-  byte vote_set
+  byte vote_set;
+  byte elector_set /* In a recovery election: the voters that voted and have not restarted. */
 }
 Voter voters[VOTERS];
 #define SELF voters[self]
@@ -115,7 +116,8 @@ inline become_follower(voter) {
   }
   voters[voter].role = FOLLOWER;
   voters[voter].kind = ORDINARY;
-  voters[voter].vote_set = 0
+  voters[voter].vote_set = 0;
+  voters[voter].elector_set = 0
 }
 
 inline observe_term(new_term) {
@@ -139,6 +141,8 @@ inline append_entry(leader, voter) {
 inline grant_vote(candidate) {
   printf("voter %d votes for %d in term %d\n", self, candidate, SELF.term);
   SELF.voted_for = candidate;
+  voters[candidate].elector_set =
+      voters[candidate].elector_set | (voters[candidate].kind != ORDINARY) << self;
   voters[candidate].vote_set = voters[candidate].vote_set |
       (SELF.standing >= MIN_STANDING(voters[candidate].kind) ||
        IS(COUNT_EMPTY_VOTES) && SELF.standing == EMPTY) << self
@@ -183,6 +187,7 @@ inline become_leader() {
 inline restart_voter(voter, max_standing) {
   become_follower(voter);
   for (v : 0 .. VOTERS - 1) {
+    voters[v].elector_set = voters[v].elector_set & (IS(ELECTOR_BY_NAME) -> ~0 : ~BIT(voter));
     voters[v].voted_for =
         (voters[v].voted_for == voter && !IS(VOTE_BY_NAME) -> ENDED : voters[v].voted_for)
   }
@@ -208,8 +213,9 @@ inline lose_records(remaining_entry, new_standing) {
 
 #define CAN_CRASH (CRASHES && fault_count < FAULTS)
 
-/* Assumption: no disk is lost while a candidate or leader counts a forced quorum. */
-#define IS_FORCED(voter) (voters[(voter) % VOTERS].kind == FORCED)
+/* Assumption: no disk is lost during the vote of a forced election. */
+#define IS_FORCED(voter) \
+  (voters[(voter) % VOTERS].kind == FORCED && voters[(voter) % VOTERS].role == CANDIDATE)
 #define CAN_LOSE_RECORDS \
   (fault_count < FAULTS && (IS(LIMIT_LOSS_WHILE_FORCED) || \
    !(IS_FORCED(0) || IS_FORCED(1) || IS_FORCED(2) || IS_FORCED(3) || IS_FORCED(4))))
@@ -282,6 +288,9 @@ proctype peer_steps(byte self; byte peer) {
 #define ENTRY entries[entry]
 #define LEADS(voter) \
   (voters[(voter) % VOTERS].role == LEADER && voters[(voter) % VOTERS].term == ENTRY.term)
+#define IS_COUNTED_BY(leader) \
+  (SELF.standing == ADMITTED || IS(COUNT_RECOVERING_ACKS) || \
+   SELF.standing >= MIN_STANDING(leader.kind) && leader.elector_set & BIT(self))
 
 inline commit_entry() {
   printf("voter %d commits entry %d\n", self, entry);
@@ -315,8 +324,7 @@ proctype entry_steps(byte self; byte entry) {
        if
        :: !ENTRY.committed && (LEADS(0) || LEADS(1) || LEADS(2) || LEADS(3) || LEADS(4)) ->
           for (v : 0 .. VOTERS - 1) {
-            ENTRY.ack_set = ENTRY.ack_set | (LEADS(v) && (IS(COUNT_RECOVERING_ACKS) ||
-                                             SELF.standing >= MIN_STANDING(voters[v].kind))) << self
+            ENTRY.ack_set = ENTRY.ack_set | (LEADS(v) && IS_COUNTED_BY(voters[v])) << self
           }
           ENTRY.admitted_ack_set = ENTRY.admitted_ack_set | (SELF.standing == ADMITTED) << self
        :: else
