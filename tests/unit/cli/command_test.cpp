@@ -14,7 +14,7 @@ class CommandTest : public testing::Test {
     command.add_option("--count", count);
     require_decimal_integers(program);
   }
-  ~CommandTest() override { ::unsetenv("CUELOCK_CLUSTER"); }
+  void TearDown() override { ::unsetenv("CUELOCK_CLUSTER"); }
 
   int get_exit_status() {
     try {
