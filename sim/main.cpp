@@ -1,5 +1,8 @@
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 #include <atomic>
+#include <csignal>
 #include <iostream>
 #include <mutex>
 #include <thread>
@@ -26,6 +29,19 @@ struct Summary {
   std::map<std::uint64_t, std::string> failures;  ///< By seed.
 };
 
+/// Prepared before each seed, because a signal handler must not allocate.
+std::string& get_crash_message() {
+  thread_local std::string message;
+  return message;
+}
+
+void report_crash(int signal_number) {
+  const auto& message = get_crash_message();
+  std::ignore = write(STDERR_FILENO, message.data(), message.size());
+  std::ignore = std::signal(signal_number, SIG_DFL);
+  std::ignore = std::raise(signal_number);
+}
+
 Summary run_seeds(const Options& options) {
   Summary summary;
   std::mutex summary_mutex;
@@ -34,6 +50,7 @@ Summary run_seeds(const Options& options) {
   const auto run_worker = [&] {
     for (auto index = next_index++; index < options.seed_count; index = next_index++) {
       const auto seed = options.first_seed + index;
+      get_crash_message() = fmt::format("FAILED seed {}: fatal signal\n", seed);
       const auto result = options.arena ? run_arena_show(seed, options.arena_minutes * 1min, trace)
                                         : run_random_show(seed, trace);
       const std::scoped_lock lock(summary_mutex);
@@ -94,6 +111,9 @@ int run_simulator(int argument_count, char** arguments) {
   CLI11_PARSE(app, argument_count, arguments);
   if (seeds->empty() && (options.trace || options.arena)) options.seed_count = 1;
 
+  for (const auto signal_number : {SIGSEGV, SIGABRT, SIGFPE}) {
+    std::ignore = std::signal(signal_number, report_crash);
+  }
   const auto summary = run_seeds(options);
   print_summary(summary, options);
   return summary.failures.empty() ? 0 : 1;

@@ -36,8 +36,10 @@ Simulation::Simulation(Rig rig, std::uint64_t seed) : cluster_(std::move(rig), s
 void Simulation::heal_and_check_progress() {
   const auto& rig = cluster_.get_rig();
   cluster_.clear_faults();
-  cluster_.advance_time(
-      std::max(cluster_.get_fault_end() + kRecoveryTimeout - cluster_.get_time(), Duration()));
+  while (cluster_.get_fault_end() + kRecoveryTimeout > cluster_.get_time()) {
+    cluster_.advance_time(1ms);
+    cluster_.start_processes();  // A paused voter exits after a failed write only when it resumes.
+  }
   timing_checker_.check_readiness();
 
   std::vector<Request> retries;

@@ -1,0 +1,51 @@
+# What the simulator found
+
+The state machines met the simulator before they had ever run. Seeds name the commit just before
+each fix; any later change to the code changes what a seed does. Each defect has a scenario in
+`tests/unit/sim/regression_test.cpp`.
+
+## Defects
+
+**1. A new cluster never presented** (every seed). A release needed a ready player, a player sent
+records only after it had adopted a release, and no surface could be dark before presentation. Making
+players send records for release 0 is not enough: after a power loss, one surface without players
+would still block the first release and so keep the whole stage dark. Skipping the holds until
+presentation would have let cues run on only some surfaces. Instead, a sink that is not presenting
+treats a surface without a ready player as dark after 100 ms.
+
+**2. A follower with a conflicting suffix never caught up** (seeds 182 and 191; 1% of seeds). The
+heartbeat was rejected with "resend after my last index", and that resend was rejected with "step
+behind the conflict". The leader ignored a second rewind within 1 ms, so on a network with a shorter
+round trip it never stepped back. A rewind to below the window is now always taken.
+
+**3. Cues were late for seconds after a fault had ended** (seed 2523). The reschedule backoff reached
+255 frames, and new cues queue behind a `Reschedule`. Letting them overtake it would make each of
+them miss on a slow disk and restart the round. The backoff is now at most 800 ms, which is within
+the default `max_delay_frames` at 60 fps. The cost: while a commit takes longer than that, cues are
+refused as too late.
+
+**4. A delayed message replaced newer state** (seeds 735 and 6076). The symptom looked harmless: a
+status that was wrong until the next heartbeat. The same flaw in `ReleaseReport` gave a final
+"surface dark" refusal for a surface that was on air. `SinkStatus` now carries its time, and
+`AppendRequest`, `ReleaseRequest` and `ReleaseReport` a sequence number.
+
+**5. The show clock went back after a reboot** (no seed; suspected from the code, then scripted). A
+sink without marker or disk took the time from the first node that answered, which could be a player
+that had been cut off during a change of era. The clock fell behind the log's frames, and every cue
+was refused as too late. Also, only the leader was sure to have stored a new era's limit, so a second
+power loss could repeat ticks. Followers now store the leader's era and limit with its entries, and a
+sink without a marker waits for a majority.
+
+**6. A connected player went blank** (seeds 9558 and 11821). While a release was delayed, the player
+polled for it and backed off to one fetch in 25 ms. When the sink then announced entries that the
+player lacked, the fetch waited for that timer. A new gap now resets the backoff.
+
+## Wrong guesses: the simulator was at fault
+
+- Seeds 113 and 187: "a cut-off voter acknowledged a new cue". It could still receive, and repeated
+  the majority's answer to a retry. The check now starts from every voter that got the request.
+- Seed 647: a blank tick. Messages held by a paused sink delayed those of its successor.
+- Seeds 6561 and 7060: a late cue. The injector had started up to nine processes for one surface, and
+  the sink tracks four. That delayed a cue by one frame. It now starts at most two per slot.
+- Seed 23900: a crash of the simulator. A paused voter exited on a failed write after the healing
+  step had restarted the others. A fatal signal now names its seed.
