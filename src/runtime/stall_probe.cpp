@@ -6,8 +6,9 @@
 namespace cuelock {
 namespace {
 
-constexpr Duration kSleepDuration = 1ms;
-/// With kSleepDuration, this detects every stall that exceeds the release guard of 3 ms.
+/// Each wake-up takes CPU time from the nodes; see journal/load-generation.md.
+constexpr Duration kSleepDuration = 3ms;
+/// With kSleepDuration, this detects every stall of at least 5 ms.
 constexpr Duration kMinStallDuration = 2ms;
 /// Later stalls are not recorded and therefore excuse no tick.
 constexpr std::size_t kMaxStallCount = 1'000'000;
