@@ -11,7 +11,7 @@ constexpr std::size_t kMaxConsoleCount = 64;
 constexpr std::size_t kMaxBurstCount = 5000;
 /// All requests of a burst fit one voter's connection limit.
 constexpr std::size_t kMaxBurstSize = 4000;
-/// The requests and the history of a scenario are in memory, about 3 kB per cue.
+/// The requests and the history of a scenario are in memory.
 constexpr std::size_t kMaxCueCount = 1'000'000;
 
 struct BenchOptions {

@@ -60,7 +60,7 @@ void add_demo_command(CLI::App& program) {
       ->check(CLI::Range(std::size_t{1}, kMaxSurfaceCount));
   command
       .add_option("--duration", options->duration_seconds,
-                  "Length of the show in seconds; its faults take about 8 s in any case")
+                  "Length of the show in seconds; its faults take about 6 s in any case")
       ->capture_default_str()
       ->check(CLI::Range(1, kMaxDurationSeconds));
   add_rehearsal_options(command, options->rehearsal);

@@ -11,7 +11,7 @@ void add_rehearsal_options(CLI::App& command, RehearsalOptions& options) {
   command.add_option_function<std::string>("--frame-rate", set_frame_rate,
                                            "Frames per second: 60 (default), 50, 60000/1001, ...");
   command.add_option("--seed", options.seed, "Seed of the cues and faults (default: a new one)")
-      ->check(CLI::NonNegativeNumber.description(""));
+      ->check(CLI::Range(std::int64_t{0}, INT64_MAX).description(""));
   command.add_flag("--clock-offsets", options.clock_offsets,
                    "Offset each node's monotonic clock differently, with time namespaces");
   command

@@ -8,7 +8,7 @@ namespace cuelock {
 [[nodiscard]] std::size_t choose_surface_count(std::size_t core_count);
 
 /// A show with bursts and one fault of each kind, evenly spaced over `duration`. The faults have
-/// fixed lengths, so a `duration` below their sum, about 8 s, is exceeded.
+/// fixed lengths, so a `duration` below their sum, about 6 s, is exceeded.
 [[nodiscard]] RehearsalResult run_demo_show(Rehearsal& rehearsal, Duration duration);
 
 }  // namespace cuelock

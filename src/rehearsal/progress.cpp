@@ -60,7 +60,8 @@ void ProgressDisplay::reset_timer() {
 }
 
 std::string ProgressDisplay::add_timestamp(std::string_view text) const {
-  return fmt::format("{:6.1f} s  {}", (read_monotonic_clock() - started_at_) / 1.0s, text);
+  const std::chrono::duration<double> elapsed_time = read_monotonic_clock() - started_at_;
+  return fmt::format("{:6.1f} s  {}", elapsed_time.count(), text);
 }
 
 void ProgressDisplay::write_output(std::string_view text) {

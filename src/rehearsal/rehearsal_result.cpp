@@ -27,7 +27,8 @@ std::string format_headline_figures(const RehearsalResult& result) {
                           cues.cue_count - cues.acknowledged_count);
   text += fmt::format("Cue to screen    at most {:.1f} frames\n", cues.max_cue_to_screen_frames);
   text += fmt::format("Acknowledgement  p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms\n",
-                      latency.p50 / 1.0ms, latency.p99 / 1.0ms, latency.max / 1.0ms);
+                      latency.p50 / Milliseconds(1), latency.p99 / Milliseconds(1),
+                      latency.max / Milliseconds(1));
   text += fmt::format("Elections        {}\n", result.election_count);
   text += fmt::format(
       "Player           {:.1f} MiB peak RSS, {:.2f}% of a core apart from decoding\n",
