@@ -1,0 +1,155 @@
+"""Checks of the consoles' history against the exported cues. Each yields violations."""
+
+from bisect import bisect_right
+from collections import Counter
+
+from .playback import quantize_opacity
+from .record import Violation
+
+# A voter's estimate of the show clock can be on the other side of a frame boundary.
+CLOCK_TOLERANCE_FRAMES = 1
+# The value of `final` for each reason with which a well-formed request can be refused.
+REFUSAL_FINALITY = {
+    "too_late": True,
+    "surface_dark": True,
+    "unknown_target": True,
+    "cancel_too_late": True,
+    "no_quorum": False,
+    "sink_unavailable": False,
+    "recovering": False,
+    "overloaded": False,
+}
+
+
+def normalize_actions(actions):
+    return [
+        {"loop": False, "position_frames": 0}
+        | action
+        | {"surfaces": sorted(action["surfaces"])}
+        | ({"opacity": quantize_opacity(action["opacity"])} if "opacity" in action else {})
+        for action in actions
+    ]
+
+
+def find_acknowledged_cues(record):
+    """Returns one acknowledgement for each request id of a cue."""
+    return {
+        attempt.request_id: attempt.reply
+        for attempt in record.attempts
+        if attempt.status == "acknowledged" and "actions" in attempt.request
+    }
+
+
+def check_evidence(record, ticks):
+    acknowledged_count = len(find_acknowledged_cues(record))
+    if acknowledged_count < record.min_acknowledged_count:
+        yield Violation("too_few_cues", f"{acknowledged_count} < {record.min_acknowledged_count}")
+    last_frame = max((cue["assigned_frame"] for cue in record.cues), default=0)
+    surfaces = {
+        row.surface for tick in ticks if tick.number >= last_frame for row in tick.presented_rows
+    }
+    if missing_surfaces := set(record.surfaces) - surfaces:
+        yield Violation("last_cue_not_presented", f"frame {last_frame} on {missing_surfaces}")
+
+
+def check_released_cues(record, _ticks):
+    exported = {cue["request_id"]: cue for cue in record.cues}
+    released = [attempt for attempt in record.attempts if attempt.is_released]
+    cancelled_ids = {attempt.request.get("target_request_id") for attempt in released}
+    for request_id in cancelled_ids & exported.keys():
+        yield Violation("cancelled_cue_ran", request_id)
+    for attempt in released:
+        if "actions" not in attempt.request or attempt.request_id in cancelled_ids:
+            continue
+        cue = exported.get(attempt.request_id)
+        if cue is None:
+            yield Violation("cue_lost", str(attempt))
+        elif any(cue[key] != attempt.reply[key] for key in ("log_index", "assigned_frame")):
+            yield Violation("cue_moved", f"{attempt} was exported as {cue}")
+
+
+def check_majority(record, _ticks):
+    for request_id in find_acknowledged_cues(record):
+        voters = [voter for voter, ids in record.stored_ids.items() if request_id in ids]
+        if 2 * len(voters) <= len(record.stored_ids):
+            yield Violation("cue_not_on_majority", f"{request_id} is only on {voters}")
+
+
+def check_exported_cues(record, _ticks):
+    for request_id, run_count in Counter(cue["request_id"] for cue in record.cues).items():
+        if run_count > 1:
+            yield Violation("cue_ran_twice", request_id)
+    groups = record.group_attempts()
+    for cue in record.cues:
+        attempts = groups.get(cue["request_id"])
+        if not attempts:
+            yield Violation("unsent_cue_ran", str(cue))
+            continue
+        refusals = [attempt for attempt in attempts if attempt.status == "refused"]
+        if len(refusals) == len(attempts) or any(refusal.is_final for refusal in refusals):
+            yield Violation("refused_cue_ran", str(attempts))
+        if normalize_actions(cue["actions"]) != normalize_actions(attempts[0].request["actions"]):
+            yield Violation("actions_differ", f"{attempts[0].request} was exported as {cue}")
+
+
+def check_replies(record, _ticks):
+    for attempts in record.group_attempts().values():
+        final_attempts = [attempt for attempt in attempts if attempt.is_final]
+        if any(attempt.reply != final_attempts[0].reply for attempt in final_attempts):
+            yield Violation("final_replies_differ", str(final_attempts))
+        if not final_attempts and any(attempt.status != "refused" for attempt in attempts):
+            yield Violation("outcome_unknown", str(attempts[-1]))
+        for attempt in attempts:
+            if attempt.status == "refused":
+                if REFUSAL_FINALITY.get(attempt.reply["reason"]) != attempt.reply["final"]:
+                    yield Violation("undocumented_refusal", str(attempt))
+
+
+def check_reported_frames(record, ticks):
+    tick_starts = [tick.start_ns for tick in ticks]
+    for attempts in record.group_attempts().values():
+        attempt = next((attempt for attempt in attempts if attempt.is_released), None)
+        if attempt is None or "in_service" in attempt.request:
+            continue
+        request, reply = attempt.request, attempt.reply
+        received_frame = reply["received_frame"]
+        delay_frames = request.get("delay_frames", record.lead_frames)
+        if reply["requested_frame"] != request.get("at_frame", received_frame + delay_frames):
+            yield Violation("wrong_requested_frame", str(attempt))
+        deferral_frames = reply["assigned_frame"] - reply["requested_frame"]
+        if not 0 <= deferral_frames <= request.get("max_delay_frames", 60):
+            yield Violation("assigned_frame_out_of_range", str(attempt))
+        before = bisect_right(tick_starts, attempts[0].sent_at_ns) - 1
+        after = bisect_right(tick_starts, attempt.replied_at_ns)
+        if before >= 0 and received_frame < ticks[before].number - CLOCK_TOLERANCE_FRAMES:
+            yield Violation("wrong_received_frame", f"sent in {ticks[before].number}: {attempt}")
+        if after < len(ticks) and received_frame >= ticks[after].number + CLOCK_TOLERANCE_FRAMES:
+            yield Violation("wrong_received_frame", f"done by {ticks[after].number}: {attempt}")
+
+
+def check_cut_offs(record, _ticks):
+    groups = record.group_attempts()
+    for cut_off in record.cut_offs:
+        reply_count = 0
+        for attempts in groups.values():
+            if attempts[0].sent_at_ns < cut_off.start_ns:
+                continue
+            for attempt in attempts:
+                if attempt.voter not in cut_off.voters or attempt.replied_at_ns > cut_off.end_ns:
+                    break
+                reply_count += attempt.reply is not None
+                if attempt.is_released:
+                    yield Violation("accepted_while_cut_off", str(attempt))
+        if reply_count == 0:
+            yield Violation("cut_off_not_exercised", str(cut_off))
+
+
+CUE_CHECKS = (
+    check_evidence,
+    check_released_cues,
+    check_majority,
+    check_exported_cues,
+    check_replies,
+    check_reported_frames,
+    check_cut_offs,
+)

@@ -1,0 +1,108 @@
+"""The function that docs/playback.md defines, from cues and a show frame to a frame record."""
+
+import math
+import struct
+from collections import defaultdict
+from dataclasses import dataclass
+from fractions import Fraction
+
+import xxhash
+
+MEDIA_FRAME_BYTES = 4096
+FULL_OPACITY = 65535
+
+
+def hash_media_frames(content):
+    offsets = range(0, len(content), MEDIA_FRAME_BYTES)
+    return [xxhash.xxh3_64_intdigest(content[i : i + MEDIA_FRAME_BYTES]) for i in offsets]
+
+
+def quantize_opacity(opacity):
+    return math.floor(Fraction(str(opacity)) * FULL_OPACITY + Fraction(1, 2))
+
+
+@dataclass
+class Layer:
+    asset: str
+    frame_count: int
+    is_looping: bool
+    anchor_frame: int
+    anchor_position: int
+    is_running: bool = True
+    fade_from: int = FULL_OPACITY
+    fade_to: int = FULL_OPACITY
+    fade_start_frame: int = 0
+    fade_duration_frames: int = 0
+
+    def get_position(self, frame):
+        position = self.anchor_position + (frame - self.anchor_frame if self.is_running else 0)
+        if self.is_looping:
+            return position % self.frame_count
+        return min(position, self.frame_count - 1)
+
+    def get_opacity(self, frame):
+        elapsed_frames = frame - self.fade_start_frame
+        if elapsed_frames >= self.fade_duration_frames:
+            return self.fade_to
+        change = abs(self.fade_to - self.fade_from) * elapsed_frames // self.fade_duration_frames
+        return self.fade_from + (change if self.fade_to > self.fade_from else -change)
+
+    def apply_action(self, action, frame):
+        if action["type"] == "fade":
+            self.fade_from = self.get_opacity(frame)
+            self.fade_to = quantize_opacity(action["opacity"])
+            self.fade_start_frame = frame
+            self.fade_duration_frames = action["duration_frames"]
+        elif action["type"] == "seek":
+            self.anchor_position, self.anchor_frame = action["position_frames"], frame
+        else:
+            self.anchor_position, self.anchor_frame = self.get_position(frame), frame
+            self.is_running = {"pause": False, "resume": True}[action["type"]]
+
+
+class Playback:
+    """Evaluates exported cues at non-decreasing show frames."""
+
+    def __init__(self, cues, media_hashes):
+        self._cues = sorted(cues, key=lambda cue: (cue["assigned_frame"], cue["log_index"]))
+        self._media_hashes = media_hashes
+        self._asset_indexes = {asset: index for index, asset in enumerate(media_hashes)}
+        self._layers = defaultdict(dict)
+        self._frame = 0
+        self.cue_sequence = 0
+
+    def advance_to_frame(self, frame):
+        self._frame = frame
+        while self.cue_sequence < len(self._cues):
+            cue = self._cues[self.cue_sequence]
+            if cue["assigned_frame"] > frame:
+                return
+            for action in cue["actions"]:
+                for surface in action["surfaces"]:
+                    self._apply_action(self._layers[surface], action, cue["assigned_frame"])
+            self.cue_sequence += 1
+
+    def compute_content_hash(self, surface):
+        integers = []
+        for layer_number, layer in sorted(self._layers[surface].items()):
+            opacity = layer.get_opacity(self._frame)
+            if opacity > 0:
+                position = layer.get_position(self._frame)
+                media_hash = self._media_hashes[layer.asset][position]
+                asset_index = self._asset_indexes[layer.asset]
+                integers += (layer_number, asset_index, position, opacity, media_hash)
+        return xxhash.xxh3_64_intdigest(struct.pack(f"<{len(integers)}Q", *integers))
+
+    def _apply_action(self, layers, action, frame):
+        if action["type"] == "play":
+            layers[action["layer"]] = Layer(
+                asset=action["asset"],
+                frame_count=len(self._media_hashes[action["asset"]]),
+                is_looping=action.get("loop", False),
+                anchor_frame=frame,
+                anchor_position=action.get("position_frames", 0),
+            )
+        elif action["type"] == "stop":
+            layers.pop(action["layer"], None)
+        elif action["layer"] in layers:
+            layers[action["layer"]].apply_action(action, frame)

@@ -1,0 +1,85 @@
+"""Fixtures, the `--full` option and the summary of measured figures."""
+
+import os
+import shutil
+import subprocess
+from collections import Counter
+
+import pytest
+
+from harness import namespace, network
+from harness.cluster import BINARY, Cluster
+from harness.scale import DEFAULT_SCALE, FULL_SCALE
+from harness.show import Show
+
+FIGURES = {}
+TOTALS = Counter(blanks_unexcused=0, blanks_in_stalls=0, late_ticks_in_stalls=0)
+
+
+def pytest_addoption(parser):
+    help_text = "run at arena size: 48 surfaces, 500 takeovers, 60 s cuts and outages"
+    parser.addoption("--full", action="store_true", help=help_text)
+
+
+def format_figures(figures):
+    return " ".join(f"{name}={value}" for name, value in figures.items())
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_terminal_summary(terminalreporter):
+    yield
+    if FIGURES:
+        terminalreporter.section("measured figures")
+        if terminalreporter.config.getoption("full") or terminalreporter.verbosity > 0:
+            for test_name, figures in FIGURES.items():
+                terminalreporter.line(f"{test_name}: {format_figures(figures)}")
+        terminalreporter.line(f"total of {len(FIGURES)} shows: {format_figures(TOTALS)}")
+
+
+@pytest.fixture(scope="session")
+def scale(request):
+    return FULL_SCALE if request.config.getoption("full") else DEFAULT_SCALE
+
+
+@pytest.fixture(scope="session")
+def session_namespaces():
+    assert BINARY.is_file(), f"{BINARY} is missing; run scripts/build or set CUELOCK_BINARY"
+    skip_or_fail = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
+    if network.NFT is None:
+        skip_or_fail("this test needs nft from the nftables package")
+    try:
+        namespace.enter_session_namespaces()
+        network.run_nft("list ruleset\n")
+    except (OSError, subprocess.CalledProcessError) as error:
+        skip_or_fail(f"this host does not permit private namespaces with nftables: {error}")
+
+
+@pytest.fixture
+def cluster_directory(request, session_namespaces, tmp_path):
+    """A path for one cluster, in a new network namespace. It is kept if the test fails."""
+    namespace.enter_network_namespace()
+    failure_count = request.session.testsfailed
+    yield tmp_path / "cluster"
+    if request.session.testsfailed == failure_count:
+        shutil.rmtree(tmp_path)
+
+
+@pytest.fixture
+def unstarted_show(request, cluster_directory, scale):
+    """An indirect parameter gives keyword arguments of `Cluster`."""
+    show = Show(Cluster(cluster_directory, scale.surface_count, **getattr(request, "param", {})))
+    print(f"cluster directory: {cluster_directory}")
+    yield show
+    show.close()
+    if show.report:
+        maximum = {"max_deferral_frames": show.report.max_deferral_frames}
+        FIGURES[request.node.name] = {**show.figures, **show.report.totals, **maximum}
+        TOTALS.update(show.report.totals)
+        if not show.probe.is_real_time:
+            TOTALS["shows_without_real_time_probe"] += 1
+
+
+@pytest.fixture
+def show(unstarted_show):
+    unstarted_show.start_load()
+    return unstarted_show

@@ -1,0 +1,1 @@
+"""Runs real clusters through the public interface, injects faults and records what happens."""

@@ -1,0 +1,63 @@
+"""An HTTP client that records every request and reply."""
+
+import http.client
+import itertools
+import json
+import re
+import time
+
+from checker.record import Attempt
+
+# Also finds the ids in a cue log file, where Protocol Buffers store strings verbatim.
+REQUEST_ID_PATTERN = re.compile(rb"console\d-\d{7}")
+
+
+def get_request_path(request):
+    if "target_request_id" in request:
+        return "/v1/cancel"
+    return "/v1/service" if "in_service" in request else "/v1/cues"
+
+
+class Console:
+    """Each console has its own source address, so a partition can include it. Not thread-safe."""
+
+    def __init__(self, cluster, index):
+        self.name = f"console{index}"
+        self.host = f"127.0.0.{100 + index}"
+        self.voters = cluster.voters
+        self.attempts = []
+        self._headers = {"Authorization": f"Bearer {cluster.token}"}
+        self._connections = {
+            voter: cluster.create_connection(voter, self.host) for voter in cluster.voters
+        }
+        self._request_numbers = itertools.count()
+
+    def close(self):
+        for connection in self._connections.values():
+            connection.close()
+
+    def make_request(self, **fields):
+        request_id = f"{self.name}-{next(self._request_numbers):07}"
+        return {"request_id": request_id, "console": self.name, **fields}
+
+    def send_requests(self, voter, requests, after_send=lambda: None):
+        """Posts one request, or an array of cues, and returns their attempts."""
+        connection = self._connections[voter]
+        is_array = len(requests) > 1
+        body = json.dumps(requests if is_array else requests[0]).encode()
+        sent_at_ns = time.monotonic_ns()
+        try:
+            connection.request("POST", get_request_path(requests[0]), body, self._headers)
+            after_send()
+            reply = json.load(connection.getresponse())
+        except (OSError, http.client.HTTPException):
+            connection.close()
+            reply = None
+        replied_at_ns = time.monotonic_ns()
+        replies = reply if isinstance(reply, list) else [reply] * len(requests)
+        attempts = [
+            Attempt(voter, request, sent_at_ns, replied_at_ns, reply)
+            for request, reply in zip(requests, replies, strict=True)
+        ]
+        self.attempts += attempts
+        return attempts

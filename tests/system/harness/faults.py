@@ -1,0 +1,70 @@
+"""Faults of a show's nodes, as context managers that undo the fault on exit."""
+
+import errno
+import shutil
+import signal
+from contextlib import contextmanager
+
+from . import namespace, network
+from .cluster import TMPFS_BYTES
+
+# Exceeds what a node can allocate between the measurement and the resize of its tmpfs.
+RESIZE_MARGIN_BYTES = 32 << 20
+
+
+@contextmanager
+def kill_nodes(show, names):
+    show.end_nodes(names)
+    yield
+    show.start_nodes(names)
+
+
+@contextmanager
+def erase_nodes(show, names):
+    with kill_nodes(show, names):
+        for name in names:
+            show.cluster.replace_data_directory(name)
+        yield
+
+
+@contextmanager
+def pause_nodes(show, names):
+    show.cluster.signal_nodes(names, signal.SIGSTOP)
+    yield
+    show.cluster.signal_nodes(names, signal.SIGCONT)
+
+
+def split_hosts(show, names):
+    """Returns the hosts of `names` and those of all other nodes."""
+    other_names = [name for name in show.cluster.nodes if name not in names]
+    return show.cluster.get_hosts(names), show.cluster.get_hosts(other_names)
+
+
+def isolate_nodes(show, names):
+    return network.cut_both_ways(*split_hosts(show, names))
+
+
+def drop_outgoing_packets(show, names):
+    return network.cut_one_way(*split_hosts(show, names))
+
+
+def drop_incoming_packets(show, names):
+    return network.cut_one_way(*reversed(split_hosts(show, names)))
+
+
+@contextmanager
+def fill_disk(show, name):
+    """Shrinks and fills the tmpfs that `Cluster.move_data_to_tmpfs` mounted for `name`."""
+    directory = show.cluster.get_data_directory(name)
+    namespace.resize_tmpfs(directory, shutil.disk_usage(directory).used + RESIZE_MARGIN_BYTES)
+    filler_path = directory / "filler"
+    with filler_path.open("wb", buffering=0) as filler:
+        try:
+            while True:
+                filler.write(bytes(1 << 20))
+        except OSError as error:
+            if error.errno != errno.ENOSPC:
+                raise
+    yield
+    namespace.resize_tmpfs(directory, TMPFS_BYTES)
+    filler_path.unlink()

@@ -1,0 +1,101 @@
+"""Reads a cluster's files into a record, and gives the same history to `cuelock verify`."""
+
+import csv
+import json
+import sys
+import tomllib
+from dataclasses import asdict
+from fractions import Fraction
+
+from checker.playback import hash_media_frames
+from checker.record import Record, Row
+
+from .cluster import run_cuelock
+from .console import REQUEST_ID_PATTERN
+
+MIN_ACKNOWLEDGED_COUNT = 400
+
+
+def create_record(cluster):
+    configuration = tomllib.loads((cluster.directory / "cluster.toml").read_text())
+    manifest = tomllib.loads((cluster.directory / "manifest.toml").read_text())
+    media_directory = cluster.directory / cluster.nodes[cluster.players[0]]["media_directory"]
+    media_hashes = {
+        asset["name"]: hash_media_frames((media_directory / f"{asset['name']}.media").read_bytes())
+        for asset in manifest["assets"]
+    }
+    return Record(
+        surfaces=cluster.surfaces,
+        frame_rate=Fraction(configuration["frame_rate"]),
+        lead_frames=configuration["lead_frames"],
+        media_hashes=media_hashes,
+        min_acknowledged_count=MIN_ACKNOWLEDGED_COUNT,
+    )
+
+
+def parse_row(fields):
+    tick, presented_at_ns, surface, node, *integers, content_hash, verdict, muted = fields
+    assert muted == "0", f"muted is {muted!r} in row {fields}"
+    if verdict == "blank":
+        assert not any([node, *integers, content_hash]), f"blank row {fields} has record fields"
+        record_fields = [None] * 5
+    else:
+        record_fields = [sys.intern(node), *map(int, integers), int(content_hash, 16)]
+    surface, verdict = sys.intern(surface), sys.intern(verdict)
+    return Row(int(tick), int(presented_at_ns), surface, *record_fields, verdict)
+
+
+def restore_frame_logs(cluster, earlier_paths):
+    """Renumbers the sink's frame logs so that those in `earlier_paths` precede them."""
+    directory = cluster.get_data_directory("sink") / "frames"
+    paths = earlier_paths + sorted(directory.iterdir())
+    for number, path in reversed(list(enumerate(paths, start=1))):
+        path.rename(directory / f"{number:08}.frames")
+
+
+def read_exports(cluster, record):
+    cue_lines = run_cuelock("export", "cues", cluster.directory).stdout.splitlines()
+    record.cues = [json.loads(line) for line in cue_lines]
+    reader = csv.reader(run_cuelock("export", "frames", cluster.directory).stdout.splitlines())
+    header = next(reader)
+    assert header == [*Row._fields, "muted"], f"unexpected CSV header {header}"
+    record.rows = [parse_row(fields) for fields in reader]
+    for voter in cluster.voters:
+        content = (cluster.get_data_directory(voter) / "cue.log").read_bytes()
+        record.stored_ids[voter] = {match.decode() for match in REQUEST_ID_PATTERN.findall(content)}
+
+
+def write_json_lines(path, objects):
+    path.write_text("".join(json.dumps(item) + "\n" for item in objects))
+
+
+def write_verifier_inputs(cluster, record):
+    history = [{"format": "cuelock-history", "version": 1, "complete": True}]
+    for attempt in record.attempts:
+        line = {"type": "attempt", **vars(attempt)}
+        if attempt.reply is None:
+            del line["reply"], line["replied_at_ns"]
+        history.append(line)
+    history += [{"type": "cut_off", **asdict(cut_off)} for cut_off in record.cut_offs]
+    write_json_lines(cluster.directory / "history.jsonl", history)
+    stalls = [{"format": "cuelock-stalls", "version": 1}]
+    stalls += [{"start_ns": start_ns, "end_ns": end_ns} for start_ns, end_ns in record.stalls]
+    write_json_lines(cluster.directory / "stalls.jsonl", stalls)
+
+
+def assert_verifier_agrees(cluster, record, report):
+    """Requires `cuelock verify` to pass, and to count what the checker counted."""
+    verification = json.loads(run_cuelock("verify", cluster.directory, "--json").stdout)
+    for promise in ["P1", "P2", "P3", "P4", "P6"] + (["P5"] if record.cut_offs else []):
+        result = verification["promises"][promise]
+        assert result["status"] == "held", f"verify reports {promise} as {result}"
+    ticks = report.ticks
+    expected_counts = {
+        "tick_count": len(ticks),
+        "missing_tick_count": ticks[-1].number - ticks[0].number + 1 - len(ticks),
+        "presented_count": sum(row.verdict == "presented" for row in record.rows),
+        "standby_count": sum(row.verdict == "standby" for row in record.rows),
+        "takeover_count": report.totals["takeovers"],
+    }
+    counts = {name: verification["ticks"][name] for name in expected_counts}
+    assert counts == expected_counts, f"verify counted {counts}, expected {expected_counts}"
