@@ -2,7 +2,7 @@
 
 The state machines met the simulator before they had ever run. Seeds name the commit just before
 each fix; any later change to the code changes what a seed does. Each defect has a scenario in
-`tests/unit/sim/regression_test.cpp`.
+`tests/unit/sim/regression_test.cpp` that fails without its fix.
 
 ## Defects
 
@@ -47,5 +47,7 @@ player lacked, the fetch waited for that timer. A new gap now resets the backoff
 - Seed 647: a blank tick. Messages held by a paused sink delayed those of its successor.
 - Seeds 6561 and 7060: a late cue. The injector had started up to nine processes for one surface, and
   the sink tracks four. That delayed a cue by one frame. It now starts at most two per slot.
+- Seed 36387: a blank tick. Messages still queued on a clogged link counted against the sink's socket
+  buffer, so it dropped those of a healthy link.
 - Seed 23900: a crash of the simulator. A paused voter exited on a failed write after the healing
   step had restarted the others. A fatal signal now names its seed.

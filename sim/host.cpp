@@ -92,7 +92,10 @@ void Host::cut_power() {
 void Host::enqueue_message(GlobalTime arrival, NodeId sender, Incarnation sender_incarnation,
                            std::shared_ptr<const Message> message) {
   if (!is_running()) discard_arrived_messages();
-  if (messages_.size() >= kMaxQueuedMessageCount) return;
+  if (messages_.size() >= kMaxQueuedMessageCount &&
+      messages_[kMaxQueuedMessageCount - 1].arrival <= scheduler_.get_time()) {
+    return;
+  }
   messages_.insert(std::ranges::upper_bound(messages_, arrival, {}, &QueuedMessage::arrival),
                    {arrival, sender, sender_incarnation, std::move(message)});
   request_poll(arrival);

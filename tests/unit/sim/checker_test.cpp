@@ -15,7 +15,7 @@ class CheckerTest : public Scenario {
     start_cluster();
     consensus_.emplace(*cluster_);
     timing_.emplace(*cluster_);
-    ASSERT_THAT(send_request(make_cue()), IsOnTime());
+    ASSERT_THAT(send_request(make_cue()), is_on_time());
     attempt_ = cluster_->get_attempts().back();
     advance_time(100ms);
   }

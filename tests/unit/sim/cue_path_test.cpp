@@ -6,15 +6,15 @@ namespace {
 using testing::ElementsAre;
 using CuePathTest = Scenario;
 
-TEST_F(CuePathTest, RetryGetsTheSameAnswerFromEveryVoterAndReusedIdIsRefused) {
+TEST_F(CuePathTest, RetryGetsTheSameAnswerFromEveryVoterAndReusedIdis_refused) {
   start_cluster();
   auto cue = make_cue();
   const auto reply = send_request(cue);
-  EXPECT_THAT(reply, IsOnTime());
+  EXPECT_THAT(reply, is_on_time());
   for (const auto voter : voters_) EXPECT_EQ(send_request(cue, voter), reply);
 
   cue.delay_frames = 10;
-  EXPECT_THAT(send_request(cue), IsRefused(RefusalReason::kRequestIdReused));
+  EXPECT_THAT(send_request(cue), is_refused(RefusalReason::kRequestIdReused));
   advance_time(1s);
   EXPECT_EQ(presented_record_.cue_sequence, 1);
 }
@@ -29,7 +29,7 @@ TEST_F(CuePathTest, LeaderStoppedFor400MsAfterEachMessageCausesNoLateOrPartialCu
         [remaining_count = 2 * step](const Message&) mutable { return remaining_count-- == 0; },
         [&, leader](NodeId) { cluster_->get_host(leader).pause_process(400ms); });
     const auto voter = step % 2 == 0 ? leader : list_followers().front();
-    EXPECT_THAT(send_request(make_cue(), voter), IsAcknowledged()) << "step " << step;
+    EXPECT_THAT(send_request(make_cue(), voter), is_acknowledged()) << "step " << step;
     advance_time(1500ms);
   }
   EXPECT_EQ(presented_record_.cue_sequence, kStepCount);
@@ -44,11 +44,11 @@ TEST_F(CuePathTest, SyncsOf100MsDeferCuesWithoutLivelock) {
     advance_time(25ms);
   }
   for (const auto& attempt : cluster_->get_attempts()) {
-    ASSERT_THAT(wait_for_reply(attempt), IsDeferred()) << attempt.request.request_id;
+    ASSERT_THAT(wait_for_reply(attempt), is_deferred()) << attempt.request.request_id;
   }
   auto exact_cue = make_cue();
   exact_cue.max_delay_frames = 0;
-  EXPECT_THAT(send_request(exact_cue), IsRefused(RefusalReason::kTooLate));
+  EXPECT_THAT(send_request(exact_cue), is_refused(RefusalReason::kTooLate));
   advance_time(1s);
   EXPECT_EQ(presented_record_.cue_sequence, 200);
   EXPECT_EQ(blank_count_, 0);
@@ -58,15 +58,15 @@ TEST_F(CuePathTest, CancelRemovesAScheduledCueOnlyBeforeItsFrame) {
   start_cluster();
   const auto cancelled_cue = make_scheduled_cue(30);
   const auto executed_cue = make_scheduled_cue(30);
-  EXPECT_THAT(send_request(cancelled_cue), IsOnTime());
+  EXPECT_THAT(send_request(cancelled_cue), is_on_time());
   const auto frame = send_request(executed_cue).assigned_frame;
-  EXPECT_THAT(send_request(make_request(Cancel{cancelled_cue.request_id})), IsAcknowledged());
+  EXPECT_THAT(send_request(make_request(Cancel{cancelled_cue.request_id})), is_acknowledged());
 
   advance_until([&] { return last_tick_ == frame - 2; }, 1s);
   EXPECT_THAT(send_request(make_request(Cancel{executed_cue.request_id})),
-              IsRefused(RefusalReason::kCancelTooLate));
+              is_refused(RefusalReason::kCancelTooLate));
   EXPECT_THAT(send_request(make_request(Cancel{"unknown"})),
-              IsRefused(RefusalReason::kUnknownTarget));
+              is_refused(RefusalReason::kUnknownTarget));
   advance_time(1s);
   EXPECT_EQ(presented_record_.cue_sequence, 1);
 }
@@ -76,7 +76,7 @@ TEST_F(CuePathTest, SlowMediaDefersTheCueUntilAPlayerHasItsFirstFrame) {
   for (const auto player : list_players(kSurface0)) {
     cluster_->get_host(player).get_media().delay_loads(80ms, 80ms, 80ms);
   }
-  EXPECT_THAT(send_request(make_cue()), IsDeferred());
+  EXPECT_THAT(send_request(make_cue()), is_deferred());
   advance_time(1s);
   EXPECT_EQ(blank_count_, 0);
 }
@@ -86,13 +86,13 @@ TEST_F(CuePathTest, DarkSurfaceBlocksOnlyItsOwnCuesUntilItIsTakenOutOfService) {
   kill_nodes(list_players(kSurface0));
   advance_time(200ms);
   const auto refusal = send_request(make_cue());
-  EXPECT_THAT(refusal, IsRefused(RefusalReason::kSurfaceDark));
+  EXPECT_THAT(refusal, is_refused(RefusalReason::kSurfaceDark));
   EXPECT_THAT(refusal.failed_surfaces, ElementsAre(kSurface0));
-  EXPECT_THAT(send_request(make_cue({{kSurface1}})), IsOnTime());
+  EXPECT_THAT(send_request(make_cue({{kSurface1}})), is_on_time());
 
-  EXPECT_THAT(send_request(make_request(ServiceChange{kSurface0, false})), IsAcknowledged());
+  EXPECT_THAT(send_request(make_request(ServiceChange{kSurface0, false})), is_acknowledged());
   const auto reply = send_request(make_cue());
-  EXPECT_THAT(reply, IsOnTime());
+  EXPECT_THAT(reply, is_on_time());
   EXPECT_THAT(reply.skipped_surfaces, ElementsAre(kSurface0));
 }
 
@@ -102,7 +102,7 @@ TEST_F(CuePathTest, OptionalSurfaceLeavesAndReentersServiceByItself) {
   start_cluster(rig);
   kill_nodes(list_players(kSurface0));
   const auto reply = send_request(make_cue());
-  EXPECT_THAT(reply, IsDeferred());
+  EXPECT_THAT(reply, is_deferred());
   EXPECT_THAT(reply.skipped_surfaces, ElementsAre(kSurface0));
 
   start_nodes(list_players(kSurface0));

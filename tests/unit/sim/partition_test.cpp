@@ -12,8 +12,8 @@ class MinorityTest : public Scenario, public testing::WithParamInterface<SinkSid
 
 TEST_P(MinorityTest, PlaysReleasedCuesAndAcknowledgesNoneFor60Seconds) {
   start_cluster();
-  EXPECT_THAT(send_request(make_cue()), IsOnTime());
-  EXPECT_THAT(send_request(make_scheduled_cue(1800)), IsOnTime());
+  EXPECT_THAT(send_request(make_cue()), is_on_time());
+  EXPECT_THAT(send_request(make_scheduled_cue(1800)), is_on_time());
   NodeList minority{get_leader(), list_followers().front(), get_on_air_player(kSurface0),
                     get_on_air_player(kSurface1)};
   auto majority = exclude_nodes(exclude_nodes(nodes_, minority), {sink_});
@@ -23,7 +23,7 @@ TEST_P(MinorityTest, PlaysReleasedCuesAndAcknowledgesNoneFor60Seconds) {
 
   const bool majority_has_sink = GetParam() != SinkSide::kMinority;
   for (std::size_t cue_index = 0; cue_index < 10; ++cue_index) {
-    EXPECT_THAT(send_request(make_cue(), minority[cue_index % 2]), Not(IsAcknowledged()));
+    EXPECT_THAT(send_request(make_cue(), minority[cue_index % 2]), Not(is_acknowledged()));
     advance_time(6s);
     EXPECT_EQ(send_request(make_cue(), majority.front()).status,
               majority_has_sink ? ReplyStatus::kAcknowledged : ReplyStatus::kRefused);
@@ -42,7 +42,7 @@ TEST_F(PartitionTest, SinkRelaysEntriesToPlayersThatReachNoVoter) {
   start_cluster();
   cut_links(players_, voters_);
   for (int cue_index = 0; cue_index < 20; ++cue_index) {
-    EXPECT_THAT(send_request(make_cue()), IsOnTime());
+    EXPECT_THAT(send_request(make_cue()), is_on_time());
     advance_time(103ms);
   }
   EXPECT_EQ(blank_count_, 0);
@@ -53,7 +53,7 @@ TEST_F(PartitionTest, VotersRelayForALeaderThatCannotReachTheSink) {
   const auto leader = get_leader();
   cut_links(exclude_nodes(voters_, {list_followers().back()}), {sink_});
   for (int cue_index = 0; cue_index < 20; ++cue_index) {
-    EXPECT_THAT(send_request(make_cue()), IsAcknowledged());
+    EXPECT_THAT(send_request(make_cue()), is_acknowledged());
     advance_time(503ms);
   }
   EXPECT_EQ(get_leader(), leader);
@@ -74,7 +74,7 @@ TEST_F(PartitionTest, FivePercentLossOnEveryLinkCausesNoBlankAndFewDeferrals) {
   int deferred_count = 0;
   for (std::size_t cue_index = 0; cue_index < 500; ++cue_index) {
     const auto reply = send_request(make_cue(), voters_[cue_index % voters_.size()]);
-    ASSERT_THAT(reply, IsAcknowledged());
+    ASSERT_THAT(reply, is_acknowledged());
     if (reply.assigned_frame > reply.requested_frame) ++deferred_count;
     advance_time(100ms);
   }
@@ -88,7 +88,7 @@ TEST_F(PartitionTest, PlayersHoldTheClockRateForFiveMinutesWithoutReplies) {
   cluster_->get_network().add_fault(nodes_, players_,
                                     {.loss_percent = 100, .filter = is_message<ClockReply>});
   advance_time(5min);
-  EXPECT_THAT(send_request(make_cue()), IsOnTime());
+  EXPECT_THAT(send_request(make_cue()), is_on_time());
   advance_time(100ms);
   EXPECT_EQ(verdict_counts_[Verdict::kLate] + verdict_counts_[Verdict::kMismatch], 0);
   EXPECT_EQ(blank_count_, 0);

@@ -18,7 +18,7 @@ TEST_F(RegressionTest, RigRestartsWithAnUnreleasedCueForASurfaceWithoutPlayers) 
   start_nodes(exclude_nodes(nodes_, list_players(kSurface0)));
 
   advance_until([&] { return get_surface_status(kSurface1).on_air.has_value(); }, 3s);
-  EXPECT_THAT(send_request(cue), IsRefused(RefusalReason::kSurfaceDark));
+  EXPECT_THAT(send_request(cue), is_refused(RefusalReason::kSurfaceDark));
 }
 
 TEST_F(RegressionTest, DeposedLeaderWithAShortConflictingSuffixCatchesUp) {
@@ -26,7 +26,7 @@ TEST_F(RegressionTest, DeposedLeaderWithAShortConflictingSuffixCatchesUp) {
   const auto old_leader = get_leader();
   isolate_nodes({old_leader}, 500ms);
   const auto& attempt = cluster_->submit_request(old_leader, make_scheduled_cue(60));
-  EXPECT_THAT(wait_for_reply(attempt), IsOnTime());
+  EXPECT_THAT(wait_for_reply(attempt), is_on_time());
   EXPECT_LT(attempt.replied_at - attempt.sent_at, 530ms);
 }
 
@@ -38,12 +38,13 @@ TEST_F(RegressionTest, BackoffAfterManyMissedCutoffsDoesNotOutlastTheFault) {
   cue.max_delay_frames = 1000;
   cluster_->submit_request(get_leader(), cue);
   advance_time(5s + kRecoveryTimeout);
-  EXPECT_THAT(send_request(make_cue()), IsOnTime());
+  EXPECT_THAT(send_request(make_cue()), is_on_time());
 }
 
 TEST_F(RegressionTest, DelayedSinkStatusDoesNotReplaceANewerOne) {
   start_cluster();
   kill_nodes(list_players(kSurface0));
+  advance_time(300ms);
   cluster_->get_network().add_fault({sink_}, voters_, {.clogged = true}, 1s);
   advance_time(300ms);
   cluster_->clear_faults();
@@ -59,7 +60,7 @@ TEST_F(RegressionTest, DelayedReleaseReportDoesNotMakeASurfaceDarkAgain) {
   advance_time(50ms);
   cluster_->clear_faults();
   advance_time(951ms);
-  EXPECT_THAT(send_request(make_cue()), IsOnTime());
+  EXPECT_THAT(send_request(make_cue()), is_on_time());
 }
 
 TEST_F(RegressionTest, DelayedMessagesOfTheLeaderDoNotReplaceNewerOnes) {
@@ -82,7 +83,7 @@ TEST_F(RegressionTest, DelayedMessagesOfTheLeaderDoNotReplaceNewerOnes) {
 TEST_F(RegressionTest, PlayerThatAwaitedAReleaseFetchesANewGapAtOnce) {
   start_cluster();
   // The sink does not wait for this surface, and its players get entries only by fetching.
-  EXPECT_THAT(send_request(make_request(ServiceChange{kSurface0, false})), IsAcknowledged());
+  EXPECT_THAT(send_request(make_request(ServiceChange{kSurface0, false})), is_acknowledged());
   for (int round = 0; round < 40; ++round) {
     const auto leader = get_leader();
     cut_links(voters_, {sink_}, 100ms + (round * 1ms));
@@ -90,7 +91,7 @@ TEST_F(RegressionTest, PlayerThatAwaitedAReleaseFetchesANewGapAtOnce) {
     advance_time(5ms);
     cut_links(list_players(kSurface0), voters_, 300ms);
     kill_nodes({leader});
-    EXPECT_THAT(wait_for_reply(attempt), IsDeferred());
+    EXPECT_THAT(wait_for_reply(attempt), is_deferred());
     start_nodes({leader});
     advance_time(500ms);
   }

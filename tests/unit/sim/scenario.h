@@ -11,16 +11,16 @@ namespace cuelock::sim {
 inline constexpr SurfaceId kSurface0{0};
 inline constexpr SurfaceId kSurface1{1};
 
-MATCHER(IsAcknowledged, "") {
+MATCHER(is_acknowledged, "") {
   return arg.status == ReplyStatus::kAcknowledged;
 }
-MATCHER(IsOnTime, "") {
+MATCHER(is_on_time, "") {
   return arg.status == ReplyStatus::kAcknowledged && arg.assigned_frame == arg.requested_frame;
 }
-MATCHER(IsDeferred, "") {
+MATCHER(is_deferred, "") {
   return arg.status == ReplyStatus::kAcknowledged && arg.assigned_frame > arg.requested_frame;
 }
-MATCHER_P(IsRefused, reason, "") {
+MATCHER_P(is_refused, reason, "") {
   return arg.status == ReplyStatus::kRefused && arg.reason == reason;
 }
 

@@ -11,8 +11,8 @@ class SinkRestartTest : public Scenario,
 TEST_P(SinkRestartTest, PresentsWithin250MsAtTheCorrectFrameAboveEveryEarlierEpoch) {
   const auto [has_quorum, has_disk] = GetParam();
   start_cluster();
-  EXPECT_THAT(send_request(make_cue()), IsOnTime());
-  EXPECT_THAT(send_request(make_scheduled_cue(30)), IsOnTime());
+  EXPECT_THAT(send_request(make_cue()), is_on_time());
+  EXPECT_THAT(send_request(make_scheduled_cue(30)), is_on_time());
   const auto before = presented_record_;
   const auto restart_frame = cluster_->get_show_frame(cluster_->get_time() + 1s);
   kill_nodes({sink_});
@@ -32,7 +32,7 @@ INSTANTIATE_TEST_SUITE_P(QuorumAndDisk, SinkRestartTest,
 
 TEST_F(SinkRecoveryTest, SinkWithoutItsMarkerPresentsNothingUntilALeaderAnswers) {
   start_cluster();
-  EXPECT_THAT(send_request(make_cue()), IsOnTime());
+  EXPECT_THAT(send_request(make_cue()), is_on_time());
   kill_nodes(voters_);
   cut_power({sink_});
   const auto before = presented_record_;
@@ -49,14 +49,14 @@ TEST_F(SinkRecoveryTest, CuesAreRefusedWhileTheSinkIsDown) {
   start_cluster();
   kill_nodes({sink_});
   advance_time(1s);
-  EXPECT_THAT(send_request(make_cue()), IsRefused(RefusalReason::kSinkUnavailable));
+  EXPECT_THAT(send_request(make_cue()), is_refused(RefusalReason::kSinkUnavailable));
 }
 
 TEST_F(SinkRecoveryTest, FullDiskRaisesAnAlarmAndFramesContinue) {
   start_cluster();
   get_disk(sink_).fail_writes();
   for (int cue_index = 0; cue_index < 30; ++cue_index) {
-    EXPECT_THAT(send_request(make_cue()), IsOnTime());
+    EXPECT_THAT(send_request(make_cue()), is_on_time());
     advance_time(1s);
   }
   EXPECT_TRUE(get_status(get_leader()).frame_log_failing);
@@ -66,7 +66,7 @@ TEST_F(SinkRecoveryTest, FullDiskRaisesAnAlarmAndFramesContinue) {
 
 TEST_F(SinkRecoveryTest, WholeRigResumesAtALaterFrameAfterPowerLoss) {
   start_cluster();
-  EXPECT_THAT(send_request(make_cue()), IsOnTime());
+  EXPECT_THAT(send_request(make_cue()), is_on_time());
   advance_time(30s);
   const auto before = presented_record_;
   cut_power(nodes_);

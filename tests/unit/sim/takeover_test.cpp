@@ -31,7 +31,7 @@ TEST_F(TakeoverTest, PrimaryThatResumesAfter400MsIsFencedAndBecomesStandby) {
   const auto primary = get_on_air_player(kSurface0);
   cluster_->get_host(primary).pause_process(400ms);
   advance_time(100ms);
-  EXPECT_THAT(send_request(make_cue()), IsOnTime());
+  EXPECT_THAT(send_request(make_cue()), is_on_time());
   advance_time(400ms);
 
   EXPECT_GE(verdict_counts_[Verdict::kStaleEpoch], 1);
@@ -49,7 +49,7 @@ TEST_F(TakeoverTest, SecondProcessInOneSlotGetsItsOwnEpoch) {
   kill_nodes(list_players(kSurface0));
   advance_time(100ms);
   EXPECT_EQ(get_surface_status(kSurface0).epoch, before.epoch + 2);
-  EXPECT_THAT(send_request(make_cue()), IsOnTime());
+  EXPECT_THAT(send_request(make_cue()), is_on_time());
   EXPECT_EQ(blank_count_, 0);
 }
 
@@ -64,7 +64,7 @@ TEST_F(TakeoverTest, LeaderAndTwelvePrimariesKilledInABurstLoseNothing) {
     for (SurfaceId surface; surface.value < 12; ++surface) kill_nodes({get_on_air_player(surface)});
   }
   for (const auto& attempt : cluster_->get_attempts()) {
-    EXPECT_THAT(wait_for_reply(attempt), IsAcknowledged());
+    EXPECT_THAT(wait_for_reply(attempt), is_acknowledged());
   }
   advance_time(200ms);
   EXPECT_EQ(presented_record_.cue_sequence, 200);
@@ -73,7 +73,7 @@ TEST_F(TakeoverTest, LeaderAndTwelvePrimariesKilledInABurstLoseNothing) {
 
 TEST_F(TakeoverTest, PlaybackAndTakeoversContinueWhileAllVotersAreDownFor60Seconds) {
   start_cluster();
-  EXPECT_THAT(send_request(make_scheduled_cue(1800)), IsOnTime());
+  EXPECT_THAT(send_request(make_scheduled_cue(1800)), is_on_time());
   kill_nodes(voters_);
   for (int takeover_index = 0; takeover_index < 6; ++takeover_index) {
     const auto primary = get_on_air_player(kSurface0);
@@ -86,7 +86,7 @@ TEST_F(TakeoverTest, PlaybackAndTakeoversContinueWhileAllVotersAreDownFor60Secon
 
   start_nodes(voters_);
   advance_until([&] { return get_status(voters_[0]).ready; }, 900ms);
-  EXPECT_THAT(send_request(make_cue(), voters_[0]), IsOnTime());
+  EXPECT_THAT(send_request(make_cue(), voters_[0]), is_on_time());
   EXPECT_EQ(blank_count_, 0);
 }
 

@@ -8,7 +8,7 @@ class VoterRecoveryTest : public Scenario {
   void acknowledge_cue() {
     cue_ = make_cue();
     reply_ = send_request(cue_);
-    ASSERT_THAT(reply_, IsAcknowledged());
+    ASSERT_THAT(reply_, is_acknowledged());
   }
 
   void expect_no_leader() {
@@ -21,7 +21,7 @@ class VoterRecoveryTest : public Scenario {
     advance_time(kRecoveryTimeout);
     const auto reply = send_request(cue_);
     EXPECT_EQ(reply, reply_);
-    EXPECT_THAT(send_request(make_cue()), IsOnTime());
+    EXPECT_THAT(send_request(make_cue()), is_on_time());
   }
 
   Request cue_;
@@ -44,7 +44,7 @@ TEST_F(VoterRecoveryTest, LeaderWithFullDiskExits) {
   start_cluster();
   const auto failing_leader = get_leader();
   get_disk(failing_leader).fail_writes();
-  EXPECT_THAT(send_request(make_cue(), list_followers().front()), IsAcknowledged());
+  EXPECT_THAT(send_request(make_cue(), list_followers().front()), is_acknowledged());
   EXPECT_FALSE(cluster_->get_host(failing_leader).is_running());
 }
 
@@ -53,7 +53,7 @@ TEST_F(VoterRecoveryTest, ElectionSucceedsWhenEverySyncTakes100Ms) {
   for (const auto voter : voters_) get_disk(voter).delay_syncs(100ms, 100ms);
   kill_nodes({get_leader()});
   advance_time(2s);
-  EXPECT_THAT(send_request(make_cue()), IsDeferred());
+  EXPECT_THAT(send_request(make_cue()), is_deferred());
 }
 
 TEST_F(VoterRecoveryTest, EmptyVoterIsReadmittedAndThenCounts) {
@@ -172,7 +172,7 @@ TEST_F(VoterRecoveryTest, OperatorForcesRecoveryWithABareMajority) {
   cut_power(voters_);
   start_nodes({voters_[2], voters_[3], voters_[4]});
   expect_no_leader();
-  EXPECT_THAT(send_request(make_cue(), voters_[2]), IsRefused(RefusalReason::kRecovering));
+  EXPECT_THAT(send_request(make_cue(), voters_[2]), is_refused(RefusalReason::kRecovering));
 
   for (const auto voter : {voters_[2], voters_[3], voters_[4]}) {
     cluster_->get_host(voter).force_recovery();
