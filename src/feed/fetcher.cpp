@@ -55,14 +55,23 @@ void Fetcher::poll(LogPosition release, bool forced) {
   const auto timeout = attempt_count_ < kFastAttemptCount ? kFetchTimeout : kSlowFetchTimeout;
   if (!context_.check_interval(next_fetch_time_, timeout)) return;
 
-  FetchRequest request{{last}};
+  if (attempt_count_++ % 2 == 0) {
+    send_request(source_, release);
+  } else {
+    query_fallback_source(release);
+  }
+}
+
+void Fetcher::query_fallback_source(LogPosition release) {
+  send_request(fallback_sources_[++next_fallback_ % fallback_sources_.size()], release);
+}
+
+void Fetcher::send_request(NodeId source, LogPosition release) {
+  FetchRequest request{{log_.get_last_position()}};
   for (const auto position : {matched_, release}) {
     if (log_.contains(position)) request.positions.push_back(position);
   }
-  const bool use_fallback = attempt_count_++ % 2 == 1;
-  context_.send_message(
-      use_fallback ? fallback_sources_[++next_fallback_ % fallback_sources_.size()] : source_,
-      std::move(request));
+  context_.send_message(source, std::move(request));
 }
 
 }  // namespace cuelock

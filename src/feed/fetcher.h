@@ -20,7 +20,12 @@ class Fetcher {
   /// that every up-to-date log has.
   void poll(LogPosition release, bool forced = false);
 
+  /// Asks the next fallback source once. Its answer carries its release.
+  void query_fallback_source(LogPosition release);
+
  private:
+  void send_request(NodeId source, LogPosition release);
+
   NodeContext& context_;
   const Log& log_;
   std::vector<NodeId> fallback_sources_;

@@ -1,5 +1,7 @@
 #include "player/player.h"
 
+#include <algorithm>
+
 #include "base/overloaded.h"
 #include "feed/feed_source.h"
 #include "player/compositor.h"
@@ -9,8 +11,7 @@ namespace {
 
 /// A cue within this time is imminent: its first media frame is loaded before it is held.
 constexpr Duration kMediaHorizon = 500ms;
-/// After this time the player asks other nodes for a release that the sink may have failed to send.
-constexpr Duration kReleaseTimeout = 12ms;
+
 /// Reports announce a player that sends no records yet. Afterwards the sink asks when it needs one.
 constexpr Duration kStartupReportInterval = 20ms;
 
@@ -60,13 +61,12 @@ void Player::handle_update(NodeId source, const FeedUpdate& update) {
 void Player::adopt_release(LogPosition release) {
   if (release <= release_ || !log_.contains(release)) return;
   release_ = release;
-  awaiting_release_since_ = kDistantFuture;
 }
 
 void Player::poll() {
   clock_.poll();
   timeline_.follow_log(release_.index);
-  poll_feed();
+  feed_.get_fetcher().poll(release_);
 
   auto frame = clock_.get_frame_at(context_.now).value_or(ShowFrame()) + 1;
   // A small correction of the clock across a frame boundary does not render a frame twice.
@@ -78,12 +78,13 @@ void Player::poll() {
   }
 }
 
-void Player::poll_feed() {
-  awaiting_release_since_ = timeline_.get_unreleased().empty()
-                                ? kDistantFuture
-                                : std::min(awaiting_release_since_, context_.now);
-  feed_.get_fetcher().poll(release_,
-                           context_.check_deadline(awaiting_release_since_ + kReleaseTimeout));
+void Player::check_overdue_release(ShowFrame frame) {
+  // Usually the cue missed its cutoff, but the sink's announcement may be what is missing.
+  if (std::ranges::any_of(timeline_.get_unreleased(), [&](const PendingRequest& request) {
+        return request.stamped.assigned_frame <= frame;
+      })) {
+    feed_.get_fetcher().query_fallback_source(release_);
+  }
 }
 
 void Player::render_frame(ShowFrame frame) {
@@ -94,6 +95,7 @@ void Player::render_frame(ShowFrame frame) {
     const auto content_hash = compose_frame(schedule.get_surface_state(), frame, media_, renderer_);
     prefetch_layers(schedule.get_surface_state(), frame, media_);
     if (!content_hash) return;
+    check_overdue_release(frame);
     record_ = {frame, Epoch(), history.cue_sequence, history.hash, *content_hash};
   }
   const auto epoch =
@@ -117,14 +119,18 @@ void Player::report_progress(ShowFrame frame) {
 
 LogPosition Player::find_held_position(ShowFrame frame) {
   if (!record_) return release_;
-  auto held_index = log_.get_last_index();
-  const auto horizon = frame + context_.rig.frame_rate.count_frames(kMediaHorizon);
-  for (const auto& [index, position] : timeline_.list_media_needs(horizon)) {
-    if (!media_.request_frame(position) && index > release_.index) {
-      held_index = std::min(held_index, index - 1);
-    }
+  if (const std::pair key(log_.get_last_position(), frame);
+      std::exchange(media_needs_key_, key) != key) {
+    media_needs_ =
+        timeline_.list_media_needs(frame + context_.rig.frame_rate.count_frames(kMediaHorizon));
   }
-  return log_.get_position(held_index);
+  std::erase_if(media_needs_,
+                [&](const MediaNeed& need) { return media_.request_frame(need.position); });
+  auto held_index = log_.get_last_index();
+  for (const auto& need : media_needs_) {
+    if (need.last_index > release_.index) held_index = std::min(held_index, need.first_index - 1);
+  }
+  return log_.get_position(std::max(held_index, release_.index));
 }
 
 }  // namespace cuelock

@@ -21,7 +21,7 @@ class Player final : public Node {
  private:
   void handle_update(NodeId source, const FeedUpdate& update);
   void adopt_release(LogPosition release);
-  void poll_feed();
+  void check_overdue_release(ShowFrame frame);
   void render_frame(ShowFrame frame);
   void report_progress(ShowFrame frame);
   /// Also starts loading the media of upcoming cues.
@@ -40,8 +40,10 @@ class Player final : public Node {
   LogPosition announced_release_;
   /// Set once those two have been equal. Until then a record could only be a mismatch.
   bool caught_up_ = false;
-  /// Since when the log has had unreleased requests without a new release.
-  LocalTime awaiting_release_since_ = kDistantFuture;
+
+  /// The media that upcoming cues still lack, and the log and frame from which it was derived.
+  std::vector<MediaNeed> media_needs_;
+  std::pair<LogPosition, ShowFrame> media_needs_key_;
 
   Fence fence_;
   std::optional<FrameRecord> record_;

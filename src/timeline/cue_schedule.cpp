@@ -59,10 +59,21 @@ std::vector<MediaNeed> CueSchedule::list_media_needs(const PendingRequests& unre
 
   std::ranges::stable_sort(actions, {}, &KeyedAction::first);
   auto preview = state_;
-  for (const auto& [key, action] : actions) {
+  std::array<MediaNeed, kLayerCount> changes;
+  for (std::size_t index = 0; index < actions.size(); ++index) {
+    const auto& [key, action] = actions[index];
     preview.apply_action(*action, key.frame, *rig_);
-    if (const auto& layer = preview.layers.at(action->layer)) {
-      needs.push_back({key.index, layer->get_position(key.frame)});
+    auto& change = changes.at(action->layer);
+    if (change.first_index == LogIndex()) change.first_index = key.index;
+    change.last_index = key.index;
+    if (index + 1 < actions.size() && actions[index + 1].first.frame == key.frame) continue;
+
+    for (std::size_t layer_index = 0; layer_index < kLayerCount; ++layer_index) {
+      auto need = std::exchange(changes[layer_index], {});
+      const auto& layer = preview.layers[layer_index];
+      if (!layer || need.first_index == LogIndex()) continue;
+      need.position = layer->get_position(key.frame);
+      needs.push_back(need);
     }
   }
   return needs;

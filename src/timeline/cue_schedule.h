@@ -19,9 +19,10 @@ struct CueHistory {
   }
 };
 
-/// The media frame that the cue at `index` needs on its assigned frame.
+/// The media frame that one layer shows after all the cues of one frame have changed it.
 struct MediaNeed {
-  LogIndex index;
+  LogIndex first_index;
+  LogIndex last_index;
   MediaPosition position;
 };
 
