@@ -61,16 +61,17 @@ void Cluster::poll_host(Host& host) {
 }
 
 void Cluster::send_message(Host& sender, const OutgoingMessage& outgoing) {
-  const auto& [destination, message] = outgoing;
+  const auto& [destination, message, delivery] = outgoing;
   const auto source = sender.get_id();
   CUELOCK_INVARIANT(destination != source && destination.value < nodes_.size());
   const auto arrivals = network_.route_message(source, destination, *message,
                                                std::max(get_time(), sender.get_pause_end()));
   for (const auto arrival : arrivals) {
-    get_host(destination).enqueue_message(arrival, source, sender.get_incarnation(), message);
+    get_host(destination)
+        .enqueue_message(arrival, source, sender.get_incarnation(), message, delivery);
     for (const auto& duplicate : std::span(hosts_).subspan(nodes_.size())) {
       if (duplicate->get_id() != destination) continue;
-      duplicate->enqueue_message(arrival, source, sender.get_incarnation(), message);
+      duplicate->enqueue_message(arrival, source, sender.get_incarnation(), message, delivery);
     }
   }
   const auto arrival = arrivals.empty() ? std::nullopt : std::optional(arrivals.front());

@@ -90,15 +90,15 @@ void Host::cut_power() {
 }
 
 void Host::enqueue_message(GlobalTime arrival, NodeId sender, Incarnation sender_incarnation,
-                           std::shared_ptr<const Message> message) {
+                           std::shared_ptr<const Message> message, Delivery delivery) {
   if (!is_running()) discard_arrived_messages();
   if (messages_.size() >= kMaxQueuedMessageCount &&
       messages_[kMaxQueuedMessageCount - 1].arrival <= scheduler_.get_time()) {
     return;
   }
   messages_.insert(std::ranges::upper_bound(messages_, arrival, {}, &QueuedMessage::arrival),
-                   {arrival, sender, sender_incarnation, std::move(message)});
-  request_poll(arrival);
+                   {arrival, sender, sender_incarnation, std::move(message), delivery});
+  if (delivery == Delivery::kUrgent) request_poll(arrival);
 }
 
 void Host::enqueue_request(AttemptId attempt, Request request) {
@@ -123,9 +123,9 @@ void Host::deliver_inputs() {
   auto& [context, node, voter, sink, requests] = *process_;
   auto next = messages_.begin();
   for (; next != messages_.end() && next->arrival <= scheduler_.get_time(); ++next) {
-    node->receive_message(
-        {next->sender, next->sender_incarnation, clock_.to_local_time(next->arrival)},
-        *next->message);
+    node->receive_message({next->sender, next->sender_incarnation,
+                           clock_.to_local_time(next->arrival), next->delivery},
+                          *next->message);
   }
   messages_.erase(messages_.begin(), next);
   for (auto& [arrival, attempt, request] : requests) {
@@ -156,7 +156,8 @@ const PollOutput& Host::poll_process() {
   poll_time_ = kNever;
   wake_latency_ = random_.draw_duration(kMinWakeLatency, kMaxWakeLatency);
   request_poll(clock_.to_global_time(context.wake_time));
-  if (!messages_.empty()) request_poll(messages_.front().arrival);
+  const auto urgent = std::ranges::find(messages_, Delivery::kUrgent, &QueuedMessage::delivery);
+  if (urgent != messages_.end()) request_poll(urgent->arrival);
   return output_;
 }
 

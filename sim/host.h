@@ -54,7 +54,7 @@ class Host final : private TickRecorder {
 
   /// A message reaches the process that runs at `arrival`, even if it was sent to an earlier one.
   void enqueue_message(GlobalTime arrival, NodeId sender, Incarnation sender_incarnation,
-                       std::shared_ptr<const Message> message);
+                       std::shared_ptr<const Message> message, Delivery delivery);
   void enqueue_request(AttemptId attempt, Request request);
   /// Like `cuelock recover`. Requires a running voter.
   void force_recovery();
@@ -86,6 +86,7 @@ class Host final : private TickRecorder {
     NodeId sender;
     Incarnation sender_incarnation;
     std::shared_ptr<const Message> message;
+    Delivery delivery;
   };
 
   struct QueuedRequest {

@@ -16,12 +16,14 @@ ReferenceClock::ReferenceClock(NodeContext& context, ClockBound stored_bound,
 
 void ReferenceClock::answer_probe(const Origin& origin, const ClockProbe& probe) {
   if (!running_) return;
-  context_.send_message(origin.node, ClockReply{.prober = origin.incarnation,
-                                                .probe_sent_at = probe.sent_at,
-                                                .locked = true,
-                                                .received_at = to_show_time(origin.arrival),
-                                                .sent_at = to_show_time(context_.now),
-                                                .bound = bound_});
+  context_.send_message(origin.node,
+                        ClockReply{.prober = origin.incarnation,
+                                   .probe_sent_at = probe.sent_at,
+                                   .locked = true,
+                                   .received_at = to_show_time(origin.arrival),
+                                   .sent_at = to_show_time(context_.now),
+                                   .bound = bound_},
+                        origin.delivery);
 }
 
 void ReferenceClock::receive_reply(const Origin& origin, const ClockReply& reply) {

@@ -16,6 +16,9 @@ namespace cuelock {
 
 using ClusterKey = std::array<unsigned char, 32>;
 
+/// A node also receives on the UDP port this far above its `cluster_port`.
+inline constexpr std::uint16_t kDeferredPortOffset = 1;
+
 /// Paths are absolute. A port or path that the role does not use is 0 or empty.
 struct NodeConfig {
   NodeId id;

@@ -16,7 +16,7 @@ namespace {
 
 constexpr std::string_view kFileName = "cluster.toml";
 constexpr std::int64_t kFormatVersion = 1;
-constexpr std::uint16_t kDefaultClusterPort = 7810;
+constexpr std::uint16_t kDefaultClusterPort = 7809;
 constexpr std::uint16_t kDefaultHttpPort = 7811;
 constexpr std::uint16_t kDefaultOscPort = 7812;
 
@@ -31,7 +31,7 @@ frame_rate = "{}"
 lead_frames = {}
 # The CPU time that each player spends on decoding one frame, in microseconds.
 decode_us = {}
-# Runs the "-a" and the "-b" players on different halves of the cores.
+# Runs the two players of a surface on different halves of the cores.
 # Set it to false when they are on different machines.
 split_player_cores = {}
 )";
@@ -81,10 +81,13 @@ NodeConfig read_node(const TableReader& nodes, const ClusterConfig& config, Node
 
   const auto read_port = [&](std::string_view key, std::uint16_t& port) {
     if (port == 0) return;
-    port = table.get_integer(key, {1, UINT16_MAX}, port);
+    port = table.get_integer(key, {1, UINT16_MAX - kDeferredPortOffset}, port);
     registry.register_resource(fmt::format("{}:{}", node.host, port), node, table, key);
   };
   read_port("cluster_port", node.cluster_port);
+  registry.register_resource(
+      fmt::format("{}:{}", node.host, node.cluster_port + kDeferredPortOffset), node, table,
+      "cluster_port");
   read_port("http_port", node.http_port);
   read_port("osc_port", node.osc_port);
 

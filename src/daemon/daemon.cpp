@@ -1,8 +1,10 @@
 #include "daemon/daemon.h"
 
+#include <malloc.h>
 #include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
@@ -48,6 +50,21 @@ void start_logger(const std::string& node_name) {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   spdlog::init_thread_pool(kLogQueueLength, 1);
   spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(node_name));
+}
+
+/// Maps the first part of the heap now, in huge pages where available. Page faults and TLB misses
+/// would otherwise be a large share of the time that a node spends on a burst.
+void prefault_heap() {
+  constexpr std::size_t kHugePageBytes = 2U << 20U;
+  constexpr std::size_t kPrefaultBytes = 6 * kHugePageBytes;
+  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet.
+  ::mallopt(M_MMAP_THRESHOLD, 2 * kPrefaultBytes);
+  ::mallopt(M_TRIM_THRESHOLD, 4 * kPrefaultBytes);
+  // NOLINTEND(concurrency-mt-unsafe)
+  const std::unique_ptr<void, decltype(&std::free)> block(
+      std::aligned_alloc(kHugePageBytes, kPrefaultBytes), &std::free);
+  for (const int advice : {MADV_HUGEPAGE, MADV_POPULATE_WRITE})
+    ::madvise(block.get(), kPrefaultBytes, advice);
 }
 
 void log_resource_usage(LocalTime start_time, Duration decode_cpu_time) {
@@ -130,11 +147,12 @@ Result<> run_node(const ClusterConfig& config, NodeId id) {
   const auto& node = config.get_node(id);
   const auto start_time = read_monotonic_clock();
   const TerminationSignal termination;
+  prefault_heap();
   start_logger(node.name);
   apply_node_scheduling(config, id);
   ::prctl(PR_SET_TIMERSLACK, 1);
 
-  EventLoop loop(config, id, std::move(addresses), termination);
+  EventLoop loop(config, id, addresses, termination);
   spdlog::info("started on {}:{} as incarnation {:016x}", node.host, node.cluster_port,
                loop.get_context().incarnation.value);
   Duration decode_cpu_time{};

@@ -21,11 +21,11 @@ Incarnation generate_incarnation() {
 
 }  // namespace
 
-EventLoop::EventLoop(const ClusterConfig& config, NodeId id, std::vector<sockaddr_in> addresses,
+EventLoop::EventLoop(const ClusterConfig& config, NodeId id, std::span<const sockaddr_in> addresses,
                      const TerminationSignal& termination)
     : termination_(termination),
       context_{config.rig, id, generate_incarnation(), read_monotonic_clock()},
-      transport_(context_, config.cluster_key, std::move(addresses)) {}
+      transport_(context_, config.cluster_key, addresses) {}
 
 void EventLoop::run_steps(Node& node, const std::function<void()>& poll_node) {
   for (bool running = true; running; running = wait_for_input()) {

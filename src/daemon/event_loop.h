@@ -11,7 +11,7 @@ namespace cuelock {
 /// The protocol thread of a node: it waits for datagrams, other threads and the node's deadline.
 class EventLoop {
  public:
-  EventLoop(const ClusterConfig& config, NodeId id, std::vector<sockaddr_in> addresses,
+  EventLoop(const ClusterConfig& config, NodeId id, std::span<const sockaddr_in> addresses,
             const TerminationSignal& termination);
 
   [[nodiscard]] NodeContext& get_context() { return context_; }

@@ -1,5 +1,6 @@
 #include "daemon/transport.h"
 
+#include "config/cluster_config.h"
 #include "system/clock.h"
 #include "wire/message_codec.h"
 
@@ -12,41 +13,57 @@ constexpr Duration kMaxReceiveDuration = 300us;
 constexpr std::size_t kMinPaddedBytes = 512;
 constexpr Duration kWarningInterval = 10s;
 
+sockaddr_in get_deferred_address(sockaddr_in address) {
+  address.sin_port = htons(ntohs(address.sin_port) + kDeferredPortOffset);
+  return address;
+}
+
 }  // namespace
 
 Transport::Transport(NodeContext& context, const SecureChannel::Key& key,
-                     std::vector<sockaddr_in> addresses)
+                     std::span<const sockaddr_in> addresses)
     : context_(context),
-      addresses_(std::move(addresses)),
-      socket_(addresses_.at(context.id.value), kMaxDatagramBytes),
-      channel_(key, context.rig, context.id, context.incarnation),
-      peers_(addresses_.size()) {}
-
-void Transport::receive_messages(Node& node) {
-  const UdpSocket::DatagramHandler handler = [&](std::string_view datagram, LocalTime arrival) {
-    context_.now = std::max(context_.now, arrival);
-    handle_datagram(node, datagram, arrival);
-  };
-  const auto deadline = read_monotonic_clock() + kMaxReceiveDuration;
-  for (bool more = true; more;) {
-    context_.now = read_monotonic_clock();
-    more = socket_.receive_batch(handler).value_or(deadline) < deadline;
+      socket_(addresses[context.id.value], kMaxDatagramBytes),
+      deferred_socket_(get_deferred_address(addresses[context.id.value]), kMaxDatagramBytes),
+      channel_(key, context.rig, context.id, context.incarnation) {
+  for (const auto& address : addresses) {
+    const NodeId destination(routes_.size());
+    routes_.push_back({{{destination, address}, {destination, get_deferred_address(address)}}});
   }
 }
 
-void Transport::handle_datagram(Node& node, std::string_view datagram, LocalTime arrival) {
+void Transport::receive_messages(Node& node) {
+  const auto deadline = read_monotonic_clock() + kMaxReceiveDuration;
+  for (bool more = true; more;) {
+    context_.now = read_monotonic_clock();
+    more = receive_batch(node, Delivery::kDeferred, deadline);
+    more = receive_batch(node, Delivery::kUrgent, deadline) || more;
+  }
+}
+
+bool Transport::receive_batch(Node& node, Delivery delivery, LocalTime deadline) {
+  auto& socket = delivery == Delivery::kUrgent ? socket_ : deferred_socket_;
+  const auto handler = [&](std::string_view datagram, LocalTime arrival) {
+    handle_datagram(node, datagram, arrival, delivery);
+  };
+  return socket.receive_batch(std::cref(handler)) && socket.get_last_arrival() < deadline;
+}
+
+void Transport::handle_datagram(Node& node, std::string_view datagram, LocalTime arrival,
+                                Delivery delivery) {
   using enum SecureChannel::Disposition;
   const auto [disposition, sender, incarnation, bytes] = channel_.open_datagram(datagram);
   switch (disposition) {
     case kMessage:
       if (const auto message = decode_message(bytes))
-        node.receive_message({sender, incarnation, arrival}, *message);
+        node.receive_message({sender, incarnation, arrival, delivery}, *message);
       break;
     case kNeedsGreeting:
-      socket_.send_train(addresses_[sender.value], channel_.seal_greeting(sender, incarnation));
+      socket_.send_train(get_route(sender, Delivery::kUrgent).address,
+                         channel_.seal_greeting(sender, incarnation));
       break;
     case kGreeted:
-      transmit_messages(std::array{sender});
+      for (const auto& route : routes_[sender.value]) transmit_messages(route);
       break;
     case kUnauthenticated:
       if (arrival < next_warning_time_) break;
@@ -61,36 +78,33 @@ void Transport::handle_datagram(Node& node, std::string_view datagram, LocalTime
 void Transport::send_messages() {
   if (context_.outbox.empty()) return;
   ++flush_number_;
-  std::vector<NodeId> destinations;
+  std::vector<const Route*> routes;
   const Message* previous = nullptr;
   std::shared_ptr<const std::string> encoded;
-  for (const auto& [destination, message] : context_.outbox) {
+  for (const auto& [destination, message, delivery] : context_.outbox) {
     if (std::exchange(previous, message.get()) != message.get()) {
       encoded = std::make_shared<const std::string>(encode_message(*message));
     }
-    auto& peer = peers_.at(destination.value);
-    if (std::exchange(peer.flush_number, flush_number_) != flush_number_) {
-      peer.messages.clear();
-      destinations.push_back(destination);
+    auto& route = get_route(destination, delivery);
+    if (std::exchange(route.flush_number, flush_number_) != flush_number_) {
+      route.messages.clear();
+      routes.push_back(&route);
     }
-    peer.messages.push_back(encoded);
+    route.messages.push_back(encoded);
   }
-  transmit_messages(destinations);
+  // Each train is sent as soon as it is sealed, so its receiver works while the next is prepared.
+  for (const auto* route : routes) transmit_messages(*route);
   context_.outbox.clear();
 }
 
-void Transport::transmit_messages(std::span<const NodeId> destinations) {
-  // Each destination is sent as soon as it is sealed, so that it works while the next is prepared.
-  for (const auto destination : destinations) {
-    const auto& messages = peers_[destination.value].messages;
-    for (const auto& message : messages) {
-      const bool continues_train =
-          &message != &messages.back() && message->size() >= kMinPaddedBytes;
-      channel_.seal_message(destination, *message, continues_train, send_buffer_);
-      if (continues_train) continue;
-      socket_.send_train(addresses_[destination.value], send_buffer_);
-      send_buffer_.clear();
-    }
+void Transport::transmit_messages(const Route& route) {
+  for (const auto& message : route.messages) {
+    const bool continues_train =
+        &message != &route.messages.back() && message->size() >= kMinPaddedBytes;
+    channel_.seal_message(route.destination, *message, continues_train, send_buffer_);
+    if (continues_train) continue;
+    socket_.send_train(route.address, send_buffer_);
+    send_buffer_.clear();
   }
 }
 

@@ -9,12 +9,13 @@
 
 namespace cuelock {
 
-/// Carries one node's messages as authenticated UDP datagrams.
+/// Carries one node's messages as authenticated UDP datagrams. Deferred messages use a second
+/// socket, on which the event loop does not wait.
 class Transport {
  public:
   /// `addresses` is indexed by NodeId.
   Transport(NodeContext& context, const SecureChannel::Key& key,
-            std::vector<sockaddr_in> addresses);
+            std::span<const sockaddr_in> addresses);
 
   /// Delivers the waiting messages, and sets `context.now` to a time before which no other arrived.
   void receive_messages(Node& node);
@@ -24,21 +25,30 @@ class Transport {
   [[nodiscard]] int get_descriptor() const { return socket_.get_descriptor(); }
 
  private:
-  struct Peer {
-    /// The messages of the last flush that had any for this peer. They are sent again if the peer
+  struct Route {
+    NodeId destination;
+    sockaddr_in address;
+    /// The messages of the last flush that had any for this route. They are sent again if the peer
     /// turns out to have restarted, which saves the protocol a timeout.
     std::vector<std::shared_ptr<const std::string>> messages;
     std::uint64_t flush_number = 0;
   };
 
-  void handle_datagram(Node& node, std::string_view datagram, LocalTime arrival);
-  void transmit_messages(std::span<const NodeId> destinations);
+  /// Returns whether more datagrams that arrived before `deadline` may be waiting.
+  bool receive_batch(Node& node, Delivery delivery, LocalTime deadline);
+  void handle_datagram(Node& node, std::string_view datagram, LocalTime arrival, Delivery delivery);
+  void transmit_messages(const Route& route);
+  Route& get_route(NodeId destination, Delivery delivery) {
+    return routes_.at(destination.value).at(static_cast<std::size_t>(delivery));
+  }
 
   NodeContext& context_;
-  std::vector<sockaddr_in> addresses_;
+  /// Indexed by NodeId, then by Delivery.
+  std::vector<std::array<Route, 2>> routes_;
   UdpSocket socket_;
+  UdpSocket deferred_socket_;
   SecureChannel channel_;
-  std::vector<Peer> peers_;
+
   std::uint64_t flush_number_ = 0;
   std::string send_buffer_;
   LocalTime next_warning_time_ = kDistantPast;

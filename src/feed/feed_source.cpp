@@ -8,13 +8,14 @@ constexpr Duration kTrainInterval = 500us;
 
 /// Returns the index of the last entry sent.
 LogIndex send_train(NodeContext& context, std::span<const NodeId> destinations, const Log& log,
-                    LogIndex after, LogPosition target, LogPosition release) {
+                    LogIndex after, LogPosition target, LogPosition release,
+                    Delivery delivery = Delivery::kUrgent) {
   auto train = log.copy_train(after, target.index);
   const auto last_index = train.back().get_last_index();
   for (auto& slice : train) {
     const bool continued = &slice != &train.back();
     context.multicast_message(destinations,
-                              FeedUpdate{std::move(slice), target, release, continued});
+                              FeedUpdate{std::move(slice), target, release, continued}, delivery);
   }
   return last_index;
 }
@@ -32,8 +33,9 @@ void serve_fetch(NodeContext& context, NodeId requester, const FetchRequest& req
   send_train(context, {&requester, 1}, log, after, target, release);
 }
 
-FeedPublisher::FeedPublisher(NodeContext& context, const Log& log)
-    : context_(context), log_(log), published_(log.get_last_position()) {}
+FeedPublisher::FeedPublisher(NodeContext& context, const Log& log,
+                             const std::vector<SurfaceStatus>& surfaces)
+    : context_(context), log_(log), surfaces_(surfaces), published_(log.get_last_position()) {}
 
 void FeedPublisher::publish_entries(VoterSet healthy_voters, bool is_leader, LogIndex commit_index,
                                     LogPosition release) {
@@ -47,22 +49,28 @@ void FeedPublisher::publish_entries(VoterSet healthy_voters, bool is_leader, Log
     published_ = *target;
     return;
   }
-  published_ = log_.get_position(send_train(context_, list_subscribers(healthy_voters, is_leader),
-                                            log_, published_.index, *target, release));
+  auto responders = list_players(healthy_voters, true);
+  if (is_leader) responders.insert(responders.begin(), context_.rig.get_sink());
+  send_train(context_, responders, log_, published_.index, *target, release);
+  published_ =
+      log_.get_position(send_train(context_, list_players(healthy_voters, false), log_,
+                                   published_.index, *target, release, Delivery::kDeferred));
   if (published_ != target) context_.wake_at(context_.now + kTrainInterval);
 }
 
-std::vector<NodeId> FeedPublisher::list_subscribers(VoterSet healthy_voters, bool is_leader) const {
-  const auto& rig = context_.rig;
-  std::vector<NodeId> subscribers;
-  if (is_leader) subscribers.push_back(rig.get_sink());
-  // The two players of a surface have consecutive ids, and therefore different voters.
-  const auto rank = healthy_voters.count() - (healthy_voters >> context_.id.value).count();
-  for (auto player = rig.get_player(SurfaceId(), 0) + rank; player.value < rig.get_node_count();
-       player = player + healthy_voters.count()) {
-    subscribers.push_back(player);
+std::vector<NodeId> FeedPublisher::list_players(VoterSet healthy_voters, bool responders) const {
+  const auto voter_count = healthy_voters.count();
+  const auto rank = voter_count - (healthy_voters >> context_.id.value).count();
+  std::vector<NodeId> players;
+  // The two players of a surface belong to different voters.
+  for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
+    for (auto surface = (rank + slot) % voter_count; surface < surfaces_.size();
+         surface += voter_count) {
+      const auto player = context_.rig.get_player(SurfaceId(surface), slot);
+      if (surfaces_[surface].is_responder(player) == responders) players.push_back(player);
+    }
   }
-  return subscribers;
+  return players;
 }
 
 }  // namespace cuelock

@@ -14,17 +14,19 @@ void serve_fetch(NodeContext& context, NodeId requester, const FetchRequest& req
 /// Pushes a voter's new entries to its share of the players, once and without acknowledgements.
 class FeedPublisher {
  public:
-  FeedPublisher(NodeContext& context, const Log& log);
+  /// `surfaces` is the sink's latest status.
+  FeedPublisher(NodeContext& context, const Log& log, const std::vector<SurfaceStatus>& surfaces);
 
   /// The players are divided among `healthy_voters`. The leader also pushes to the sink.
   void publish_entries(VoterSet healthy_voters, bool is_leader, LogIndex commit_index,
                        LogPosition release);
 
  private:
-  [[nodiscard]] std::vector<NodeId> list_subscribers(VoterSet healthy_voters, bool is_leader) const;
+  [[nodiscard]] std::vector<NodeId> list_players(VoterSet healthy_voters, bool responders) const;
 
   NodeContext& context_;
   const Log& log_;
+  const std::vector<SurfaceStatus>& surfaces_;
   LogPosition published_;
 };
 

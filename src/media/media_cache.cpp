@@ -8,8 +8,10 @@ namespace cuelock {
 
 MediaCache::MediaCache(std::unique_ptr<ChunkReader> reader, std::function<void()> on_loaded,
                        std::size_t capacity)
-    : reader_(std::move(reader)), on_loaded_(std::move(on_loaded)), slots_(capacity) {
-  slots_by_table_index_.reserve(capacity);
+    : reader_(std::move(reader)),
+      on_loaded_(std::move(on_loaded)),
+      slots_(capacity),
+      table_indexes_(capacity, UINT32_MAX) {
   // Zeroing the buffers takes their page faults now instead of during a cue.
   for (Slot& slot : slots_) {
     slot.bytes = std::make_unique<ChunkBuffer>();
@@ -40,8 +42,8 @@ std::optional<std::string_view> MediaCache::request_frame(MediaPosition position
 
 MediaCache::Slot* MediaCache::find_or_allocate_slot(ChunkId chunk) {
   const std::uint64_t table_index = reader_->get_table_index(chunk);
-  const auto match = slots_by_table_index_.find(table_index);
-  if (match != slots_by_table_index_.end()) return match->second;
+  const auto match = std::ranges::find(table_indexes_, table_index);
+  if (match != table_indexes_.end()) return &slots_[match - table_indexes_.begin()];
 
   Slot* oldest = nullptr;
   for (Slot& slot : slots_) {
@@ -49,10 +51,8 @@ MediaCache::Slot* MediaCache::find_or_allocate_slot(ChunkId chunk) {
     if (slot.last_poll < limit && slot.state != State::kLoading) oldest = &slot;
   }
   if (oldest == nullptr) return nullptr;
-  if (oldest->state != State::kEmpty) slots_by_table_index_.erase(oldest->table_index);
   oldest->state = State::kEmpty;
-  oldest->table_index = table_index;
-  slots_by_table_index_.emplace(table_index, oldest);
+  table_indexes_[oldest - slots_.data()] = table_index;
   return oldest;
 }
 

@@ -4,7 +4,6 @@
 #include <functional>
 #include <memory>
 #include <set>
-#include <unordered_map>
 #include <vector>
 
 #include "media/chunk_reader.h"
@@ -17,8 +16,8 @@ namespace cuelock {
 /// cache can serve is loaded at once; any other goes to a loader thread.
 class MediaCache final : public MediaSource {
  public:
-  /// 12 MiB.
-  static constexpr std::size_t kDefaultCapacity = 192;
+  /// 6 MiB.
+  static constexpr std::size_t kDefaultCapacity = 96;
   /// Bounds the time that misses add to one poll to about 1 ms.
   static constexpr std::size_t kMaxInlineLoadsPerPoll = 64;
   /// The minimum time between two attempts to load a corrupt or missing chunk.
@@ -41,7 +40,7 @@ class MediaCache final : public MediaSource {
   /// The loader thread owns `bytes` while the state is kLoading, and touches no other field.
   struct Slot {
     std::atomic<State> state = State::kEmpty;
-    std::uint64_t table_index = 0;
+
     std::uint64_t last_poll = 0;
     LocalTime retry_time;
     std::unique_ptr<ChunkBuffer> bytes;
@@ -55,7 +54,8 @@ class MediaCache final : public MediaSource {
   const std::unique_ptr<ChunkReader> reader_;
   const std::function<void()> on_loaded_;
   std::vector<Slot> slots_;
-  std::unordered_map<std::uint64_t, Slot*> slots_by_table_index_;
+  /// The chunk in each slot. With cold CPU caches, scanning this is faster than a hash table.
+  std::vector<std::uint32_t> table_indexes_;
   LocalTime now_;
   std::uint64_t poll_number_ = 1;
   std::size_t inline_load_count_ = 0;

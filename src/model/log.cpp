@@ -6,7 +6,7 @@ namespace cuelock {
 namespace {
 
 /// An upper bound on the encoding of an entry's term, flag and lengths.
-constexpr std::size_t kEntryOverheadBytes = 14;
+constexpr std::size_t kEntryOverheadBytes = 9;
 
 }  // namespace
 
@@ -29,7 +29,7 @@ std::vector<LogSlice> Log::copy_train(LogIndex after, LogIndex last) const {
     auto end = after;
     std::size_t slice_bytes = 0;
     for (; end < last; ++end) {
-      const auto entry_bytes = get_entry(end + 1).payload->size() + kEntryOverheadBytes;
+      const auto entry_bytes = get_entry(end + 1).payload.size() + kEntryOverheadBytes;
       if (slice_bytes + entry_bytes >= kDatagramPayloadBudget && end > after) break;
       slice_bytes += entry_bytes;
     }

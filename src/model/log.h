@@ -2,11 +2,10 @@
 
 #include <compare>
 #include <deque>
-#include <memory>
 #include <optional>
-#include <string>
 #include <vector>
 
+#include "base/shared_bytes.h"
 #include "base/types.h"
 
 namespace cuelock {
@@ -25,7 +24,7 @@ struct LogEntry {
   /// Players must hold this entry and the sink must release it. Other entries wake no player.
   bool timed = false;
   /// An encoded Operation; see wire/operation_codec.h.
-  std::shared_ptr<const std::string> payload;
+  SharedBytes payload;
 };
 
 /// Consecutive entries that follow `previous`.

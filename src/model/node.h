@@ -9,17 +9,25 @@
 
 namespace cuelock {
 
+enum class Delivery : std::uint8_t {
+  kUrgent,
+  /// Does not wake the receiver, which reads it before its next poll.
+  kDeferred,
+};
+
 /// The authenticated sender of a message, and the time at which the receiver's kernel got it.
 struct Origin {
   NodeId node;
   Incarnation incarnation;
   LocalTime arrival;
+  Delivery delivery = Delivery::kUrgent;
 };
 
 struct OutgoingMessage {
   NodeId destination;
   /// Shared by consecutive elements of a multicast, so that the host encodes it once.
   std::shared_ptr<const Message> message;
+  Delivery delivery = Delivery::kUrgent;
 };
 
 /// The identity and current time of one node, and the effects that it produces. The host sets
@@ -36,10 +44,11 @@ struct NodeContext {
   /// The earliest time requested with `wake_at`. The host resets it before each poll.
   LocalTime wake_time = kDistantFuture;
 
-  void send_message(NodeId destination, Message message) {
-    multicast_message({&destination, 1}, std::move(message));
+  void send_message(NodeId destination, Message message, Delivery delivery = Delivery::kUrgent) {
+    multicast_message({&destination, 1}, std::move(message), delivery);
   }
-  void multicast_message(std::span<const NodeId> destinations, Message message);
+  void multicast_message(std::span<const NodeId> destinations, Message message,
+                         Delivery delivery = Delivery::kUrgent);
   /// `name` must be a string literal.
   void record_event(std::string_view name) { events.push_back(name); }
   void wake_at(LocalTime time) { wake_time = std::min(wake_time, time); }
@@ -68,9 +77,9 @@ class Node {
   virtual ~Node() = default;
 
   virtual void receive_message(const Origin& origin, const Message& message) = 0;
-  /// Acts on the inputs and on expired deadlines. Called at start, after any input (a message, a
-  /// request, a finished sync, loaded media) and at `wake_time`. Every message that arrived before
-  /// `now` has been delivered.
+  /// Acts on the inputs and on expired deadlines. Called at start, after any input (an urgent
+  /// message, a request, a finished sync, loaded media) and at `wake_time`. Every message that
+  /// arrived before `now` has been delivered.
   virtual void poll() = 0;
 };
 

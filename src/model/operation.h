@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <variant>
 #include <vector>
 
@@ -67,6 +68,12 @@ struct Reschedule {
   ShowFrame frame;
   SurfaceSet out_of_service;
   std::vector<RefusedEntry> refused_entries;  ///< In ascending index order.
+
+  /// Null unless the entry at `index` is refused.
+  [[nodiscard]] const Refusal* find_refusal(LogIndex index) const {
+    const auto found = std::ranges::lower_bound(refused_entries, index, {}, &RefusedEntry::index);
+    return found != refused_entries.end() && found->index == index ? &found->refusal : nullptr;
+  }
   bool operator==(const Reschedule&) const = default;
 };
 

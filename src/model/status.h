@@ -32,6 +32,8 @@ struct SurfaceStatus {
   /// Both players sent good records with different content hashes on the last tick.
   bool content_differs = false;
 
+  /// Whether `player` is the one that is woken to hold and confirm cues for this surface.
+  [[nodiscard]] bool is_responder(NodeId player) const { return on_air.value_or(player) == player; }
   bool operator==(const SurfaceStatus&) const = default;
 };
 

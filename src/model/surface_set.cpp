@@ -1,7 +1,6 @@
 #include "model/surface_set.h"
 
 #include <bit>
-#include <functional>
 
 namespace cuelock {
 
@@ -24,23 +23,6 @@ std::vector<SurfaceId> SurfaceSet::to_vector() const {
     }
   }
   return surfaces;
-}
-
-SurfaceSet SurfaceSet::operator|(const SurfaceSet& other) const {
-  SurfaceSet result;
-  std::ranges::transform(words_, other.words_, result.words_.begin(), std::bit_or{});
-  return result;
-}
-
-SurfaceSet SurfaceSet::operator&(const SurfaceSet& other) const {
-  return *this - (*this - other);
-}
-
-SurfaceSet SurfaceSet::operator-(const SurfaceSet& other) const {
-  SurfaceSet result;
-  std::ranges::transform(words_, other.words_, result.words_.begin(),
-                         [](auto left, auto right) { return left & ~right; });
-  return result;
 }
 
 }  // namespace cuelock

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <initializer_list>
 #include <string_view>
 #include <vector>
@@ -35,14 +36,26 @@ class SurfaceSet {
   [[nodiscard]] bool empty() const { return *this == SurfaceSet(); }
 
   /// Union, intersection and difference.
-  SurfaceSet operator|(const SurfaceSet& other) const;
-  SurfaceSet operator&(const SurfaceSet& other) const;
-  SurfaceSet operator-(const SurfaceSet& other) const;
+  SurfaceSet operator|(const SurfaceSet& other) const {
+    return combine_words(other, std::bit_or{});
+  }
+  SurfaceSet operator&(const SurfaceSet& other) const {
+    return combine_words(other, std::bit_and{});
+  }
+  SurfaceSet operator-(const SurfaceSet& other) const {
+    return combine_words(other, [](auto left, auto right) { return left & ~right; });
+  }
   bool operator==(const SurfaceSet&) const = default;
 
  private:
   static constexpr std::size_t kWordBits = 64;
   static std::uint64_t get_mask(SurfaceId surface) { return 1ULL << (surface.value % kWordBits); }
+
+  [[nodiscard]] SurfaceSet combine_words(const SurfaceSet& other, auto operation) const {
+    SurfaceSet result;
+    std::ranges::transform(words_, other.words_, result.words_.begin(), operation);
+    return result;
+  }
 
   std::array<std::uint64_t, kMaxSurfaceCount / kWordBits> words_{};
 };

@@ -28,7 +28,7 @@ Player::Player(NodeContext& context, MediaSource& media, Renderer& renderer)
 
 void Player::receive_message(const Origin& origin, const Message& message) {
   std::visit(Overloaded{
-                 [&](const FeedUpdate& update) { handle_update(origin.node, update); },
+                 [&](const FeedUpdate& update) { handle_update(origin, update); },
                  [&](const FetchRequest& request) {
                    serve_fetch(context_, origin.node, request, log_, release_);
                  },
@@ -43,8 +43,8 @@ void Player::receive_message(const Origin& origin, const Message& message) {
              message);
 }
 
-void Player::handle_update(NodeId source, const FeedUpdate& update) {
-  feed_.receive_update(source, update, release_);
+void Player::handle_update(const Origin& origin, const FeedUpdate& update) {
+  feed_.receive_update(origin.node, update, release_);
   if (!log_.contains(release_)) {
     context_.record_event("released_entries_replaced");
     release_ = {};
@@ -55,7 +55,9 @@ void Player::handle_update(NodeId source, const FeedUpdate& update) {
   if (release_ == announced_release_ && !std::exchange(caught_up_, true)) {
     context_.record_event("player_caught_up");
   }
-  if (source == context_.rig.get_sink()) next_report_time_ = context_.now;
+  if (origin.delivery == Delivery::kDeferred) return;
+  report_delivery_ = Delivery::kUrgent;
+  if (origin.node == context_.rig.get_sink()) next_report_time_ = context_.now;
 }
 
 void Player::adopt_release(LogPosition release) {
@@ -80,8 +82,8 @@ void Player::poll() {
 
 void Player::check_overdue_release(ShowFrame frame) {
   // Usually the cue missed its cutoff, but the sink's announcement may be what is missing.
-  if (std::ranges::any_of(timeline_.get_unreleased(), [&](const PendingRequest& request) {
-        return request.stamped.assigned_frame <= frame;
+  if (std::ranges::any_of(timeline_.get_unreleased(), [&](const TimedRequest& request) {
+        return request.key.frame <= frame;
       })) {
     feed_.get_fetcher().query_fallback_source(release_);
   }
@@ -102,7 +104,7 @@ void Player::render_frame(ShowFrame frame) {
       fence_.get_valid_epoch(context_.rig.get_slot(context_.id), context_.incarnation);
   if (std::exchange(record_due_, false) || record_->epoch != epoch) {
     record_->epoch = epoch;
-    context_.send_message(context_.rig.get_sink(), *record_);
+    context_.send_message(context_.rig.get_sink(), *record_, Delivery::kDeferred);
   }
 }
 
@@ -112,7 +114,8 @@ void Player::report_progress(ShowFrame frame) {
       context_.now >= next_report_time_) {
     sent_report_ = report;
     next_report_time_ = record_ ? kDistantFuture : context_.now + kStartupReportInterval;
-    context_.send_message(context_.rig.get_sink(), report);
+    context_.send_message(context_.rig.get_sink(), report, report_delivery_);
+    if (record_ && report.held == log_.get_last_position()) report_delivery_ = Delivery::kDeferred;
   }
   context_.wake_at(next_report_time_);
 }

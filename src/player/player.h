@@ -19,7 +19,7 @@ class Player final : public Node {
   void poll() override;
 
  private:
-  void handle_update(NodeId source, const FeedUpdate& update);
+  void handle_update(const Origin& origin, const FeedUpdate& update);
   void adopt_release(LogPosition release);
   void check_overdue_release(ShowFrame frame);
   void render_frame(ShowFrame frame);
@@ -49,6 +49,8 @@ class Player final : public Node {
   std::optional<FrameRecord> record_;
   bool record_due_ = false;
   PlayerReport sent_report_;
+  /// Urgent from an urgent update until everything in it is held.
+  Delivery report_delivery_ = Delivery::kUrgent;
   LocalTime next_report_time_ = kDistantPast;
 };
 

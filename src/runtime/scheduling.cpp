@@ -42,8 +42,9 @@ void apply_node_scheduling(const ClusterConfig& config, NodeId node) {
   const std::vector<int> cores = list_allowed_cores();
   if (role == Role::kPlayer && config.split_player_cores && cores.size() >= kSlotCount) {
     const std::size_t middle = cores.size() / 2;
-    set_thread_cores(config.rig.get_slot(node) == 0 ? std::span(cores).first(middle)
-                                                    : std::span(cores).subspan(middle));
+    // Alternating by surface spreads the on-air players, which the cue path wakes, over all cores.
+    const auto half = (config.rig.get_slot(node) + config.rig.get_surface(node).value) % 2;
+    set_thread_cores(half == 0 ? std::span(cores).first(middle) : std::span(cores).subspan(middle));
   }
   set_thread_priority(get_priority(role));
 }

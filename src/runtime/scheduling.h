@@ -28,7 +28,7 @@ bool set_thread_priority(Priority priority);
 void set_thread_cores(std::span<const int> cores);
 
 /// Gives the calling thread the priority of the node's role and, for a player with
-/// `split_player_cores`, its slot's half of the allowed cores. Call it before starting any thread.
+/// `split_player_cores`, one half of the allowed cores. Call it before starting any thread.
 void apply_node_scheduling(const ClusterConfig& config, NodeId node);
 
 }  // namespace cuelock

@@ -14,7 +14,7 @@
 namespace cuelock {
 namespace {
 
-constexpr std::size_t kBatchSize = 16;
+constexpr std::size_t kBatchSize = 8;
 constexpr std::size_t kMaxUdpPayloadBytes = 65507;
 constexpr std::size_t kSocketBufferBytes = 8U << 20U;
 
@@ -86,7 +86,7 @@ void UdpSocket::send_train(const sockaddr_in& address, std::string_view train) {
   }
 }
 
-std::optional<LocalTime> UdpSocket::receive_batch(const DatagramHandler& handler) {
+bool UdpSocket::receive_batch(const DatagramHandler& handler) {
   auto& [packets, descriptors, payloads] = *buffers_;
   for (std::size_t index = 0; index < kBatchSize; ++index) {
     auto& [vector, control] = descriptors[index];
@@ -97,7 +97,7 @@ std::optional<LocalTime> UdpSocket::receive_batch(const DatagramHandler& handler
                        .msg_controllen = control.size()}};
   }
   const int packet_count = ::recvmmsg(socket_.get(), packets.data(), kBatchSize, 0, nullptr);
-  if (packet_count <= 0) return std::nullopt;
+
   for (int index = 0; index < packet_count; ++index) {
     auto& packet = packets[index];
     last_arrival_ = get_arrival_time(packet.msg_hdr, last_arrival_);
@@ -107,7 +107,7 @@ std::optional<LocalTime> UdpSocket::receive_batch(const DatagramHandler& handler
       handler(bytes.substr(offset, segment_size), last_arrival_);
     }
   }
-  return last_arrival_;
+  return packet_count == kBatchSize;
 }
 
 }  // namespace cuelock

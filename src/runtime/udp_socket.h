@@ -4,7 +4,6 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string_view>
 
 #include "base/time.h"
@@ -25,9 +24,10 @@ class UdpSocket {
   /// `train` is consecutive datagrams, of which all but the last have `segment_bytes`. One that the
   /// kernel refuses is dropped, as the network may drop any other.
   void send_train(const sockaddr_in& address, std::string_view train);
-  /// Handles one batch of waiting datagrams. Returns the arrival time of the last, if there was
-  /// one.
-  std::optional<LocalTime> receive_batch(const DatagramHandler& handler);
+  /// Handles one batch of waiting datagrams. Returns false if that has emptied the socket.
+  bool receive_batch(const DatagramHandler& handler);
+
+  [[nodiscard]] LocalTime get_last_arrival() const { return last_arrival_; }
 
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 

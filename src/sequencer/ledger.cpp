@@ -86,12 +86,21 @@ void Ledger::apply_operation(const RefusedRequest& refused) {
 void Ledger::apply_operation(const Reschedule& reschedule) {
   state_.release_index = std::max(state_.release_index, reschedule.release_index);
   state_.minimum_frame = std::max(state_.minimum_frame, reschedule.frame);
-  for (const auto& refused : apply_reschedule(state_.undecided, reschedule, position_.index))
-    refuse_request(refused);
-  for (const auto& [position, stamped, reschedule_index] : state_.undecided) {
-    auto& reply = state_.requests.at(stamped.request.request_id).reply;
-    reply.assigned_frame = stamped.assigned_frame;
-    reply.skipped_surfaces = stamped.skipped_surfaces.to_vector();
+  for (auto& [position, stamped] : std::exchange(state_.undecided, {})) {
+    if (const auto* refusal = reschedule.find_refusal(position.index)) {
+      refuse_request({std::move(stamped), *refusal});
+      continue;
+    }
+    if (position.index > reschedule.release_index) {
+      stamped.assigned_frame = std::max(stamped.assigned_frame, reschedule.frame);
+      stamped.skipped_surfaces =
+          stamped.skipped_surfaces |
+          (get_addressed_surfaces(stamped.request) & reschedule.out_of_service);
+      auto& reply = state_.requests.at(stamped.request.request_id).reply;
+      reply.assigned_frame = stamped.assigned_frame;
+      reply.skipped_surfaces = stamped.skipped_surfaces.to_vector();
+    }
+    state_.undecided.push_back({position, std::move(stamped)});
   }
 }
 

@@ -1,11 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 #include <unordered_map>
 
 #include "model/node.h"
-#include "timeline/pending_requests.h"
 
 namespace cuelock {
 
@@ -17,11 +17,17 @@ struct RequestRecord {
   Reply reply;
 };
 
+struct UndecidedRequest {
+  LogPosition position;
+  /// With every later Reschedule applied.
+  StampedRequest stamped;
+};
+
 /// What a voter derives from its whole log, uncommitted entries included.
 struct LedgerState {
   std::unordered_map<std::string, RequestRecord> requests;
   /// Cues and cancels that no Outcome covers yet.
-  PendingRequests undecided;
+  std::deque<UndecidedRequest> undecided;
   LogIndex decided_index;
   /// The highest index that an entry declares released.
   LogIndex release_index;

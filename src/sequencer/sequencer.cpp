@@ -139,7 +139,7 @@ void Sequencer::update_optional_surfaces() {
 void Sequencer::check_unreleased_requests() {
   std::optional<ShowFrame> earliest_frame;
   const bool any_dark = !dark_surfaces_.empty();
-  for (const auto& [position, stamped, reschedule_index] : ledger_.get_state().undecided) {
+  for (const auto& [position, stamped] : ledger_.get_state().undecided) {
     if (position.index <= release_index_) continue;
     if (any_dark && !(stamped.get_required_surfaces() & dark_surfaces_).empty()) {
       // This request would block every later one until its cutoff.

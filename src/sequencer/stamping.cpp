@@ -66,7 +66,7 @@ Reschedule make_reschedule(LogIndex release_index, int miss_count, const StampIn
       release_index,
       inputs.rig.get_first_open_frame(inputs.now + kMinReleaseBudget) + backoff_frames,
       inputs.ledger.out_of_service};
-  for (const auto& [position, stamped, reschedule_index] : inputs.ledger.undecided) {
+  for (const auto& [position, stamped] : inputs.ledger.undecided) {
     if (position.index <= release_index) continue;
     const auto frame = std::max(stamped.assigned_frame, reschedule.frame);
     if (const auto refusal = find_refusal(stamped, frame, inputs)) {

@@ -7,12 +7,16 @@ constexpr std::size_t kMaxReportedCueCount = 64;
 
 }  // namespace
 
-void ConfirmationTracker::add_request(const PendingRequest& request) {
-  const auto required = request.stamped.get_required_surfaces();
-  if (required.empty()) return;
-  const auto index = request.position.index;
-  open_cues_[index] = {request.stamped.assigned_frame, std::max(index, request.reschedule_index),
-                       required};
+void ConfirmationTracker::add_request(const TimedRequest& request) {
+  if (request.required_surfaces.empty()) return;
+  open_cues_[request.key.index] = {request.key.frame, request.stamp_index,
+                                   request.required_surfaces};
+}
+
+SurfaceSet ConfirmationTracker::get_missing_surfaces() const {
+  SurfaceSet missing;
+  for (const auto& [index, cue] : open_cues_) missing = missing | cue.missing_surfaces;
+  return missing;
 }
 
 void ConfirmationTracker::confirm_adoption(SurfaceId surface, LogIndex release_index,

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "timeline/pending_requests.h"
+#include "timeline/timed_request.h"
 
 namespace cuelock {
 
@@ -10,7 +10,7 @@ namespace cuelock {
 /// fixed when none is left, when those left are dark, or when its frame has passed.
 class ConfirmationTracker {
  public:
-  void add_request(const PendingRequest& request);
+  void add_request(const TimedRequest& request);
   /// `surface` shows, on their frames, the cues up to `release_index` that start at or after
   /// `first_frame`.
   void confirm_adoption(SurfaceId surface, LogIndex release_index, ShowFrame first_frame);
@@ -19,6 +19,8 @@ class ConfirmationTracker {
   /// Drops the results that a released Outcome has recorded.
   void forget_decided(LogIndex decided_index);
 
+  /// The surfaces from which some cue still needs a confirmation.
+  [[nodiscard]] SurfaceSet get_missing_surfaces() const;
   [[nodiscard]] bool has_cue_at(ShowFrame frame) const;
   /// The fixed results above `decided_index`, as far as they are consecutive and fit one message.
   [[nodiscard]] Outcome get_outcome(LogIndex decided_index, LogIndex release_index) const;

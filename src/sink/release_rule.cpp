@@ -23,14 +23,14 @@ std::optional<LogPosition> find_releasable_position(const ReleaseInputs& inputs)
 
   const auto first_open_frame = inputs.rig.get_first_open_frame(inputs.now);
   for (const auto& pending : inputs.unreleased) {
-    if (pending.position.index > index) break;
+    if (pending.key.index > index) break;
     const auto is_held = [&](SurfaceId surface) {
-      return inputs.players.get_held_index(surface, request.limit) >= pending.position.index;
+      return inputs.players.get_held_index(surface, request.limit) >= pending.key.index;
     };
-    const auto required = pending.stamped.get_required_surfaces() & exempt_surfaces;
-    if (pending.stamped.assigned_frame < first_open_frame ||
+    const auto required = pending.required_surfaces & exempt_surfaces;
+    if (pending.key.frame < first_open_frame ||
         !std::ranges::all_of(required.to_vector(), is_held)) {
-      index = pending.position.index - 1;
+      index = pending.key.index - 1;
     }
   }
   return inputs.log.find_last_timed(minimum - 1, index);

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "sink/player_table.h"
-#include "timeline/pending_requests.h"
+#include "timeline/timed_request.h"
 
 namespace cuelock {
 
@@ -15,7 +15,7 @@ struct ReleaseInputs {
   const ReleaseRequest& request;
   const Log& log;
   LogIndex release_index;
-  const PendingRequests& unreleased;
+  std::span<const TimedRequest> unreleased;
   const PlayerTable& players;
   const SurfaceSet& dark_surfaces;
 };

@@ -12,12 +12,10 @@ namespace {
 /// How long presentation waits for absent players: during a show, and when the whole rig starts.
 constexpr Duration kRestartWarmUpTimeout = 50ms;
 constexpr Duration kColdWarmUpTimeout = 2s;
-constexpr Duration kReminderInterval = 3ms;
-/// The interval of reminders to players that are not ready.
-constexpr Duration kFullReminderInterval = 20ms;
+
 constexpr Duration kStatusInterval = 100ms;
-/// When missing records are requested, as percentages of a tick before its deadline.
-constexpr std::array kRecordRequestPercentages{50, 32, 16};
+/// When lost releases and records are repaired, as percentages of a tick before its deadline.
+constexpr std::array kRepairPercentages{50, 32, 16};
 
 std::optional<ShowTime> get_marked_time(const SinkStore& store, const Rig& rig) {
   const auto tick = store.get_marked_tick();
@@ -34,10 +32,11 @@ Sink::Sink(NodeContext& context, Disk& disk, TickRecorder& recorder)
       feed_(context, store_.get_stored_log()),
       log_(feed_.get_log()),
       timeline_(context, log_, std::nullopt,
-                [this](const PendingRequest& request) { confirmations_.add_request(request); }),
+                [this](const TimedRequest& request) { confirmations_.add_request(request); }),
       switcher_(context),
       players_(context),
-      leader_link_(context) {}
+      leader_link_(context),
+      announcer_(context, players_, switcher_, confirmations_) {}
 
 void Sink::receive_message(const Origin& origin, const Message& message) {
   const auto release = store_.get_release();
@@ -88,10 +87,12 @@ void Sink::poll() {
     if (!was_running) start_ticks();
     close_due_ticks();
     release_entries();
-    request_missing_records();
+    const auto release = store_.get_release();
+    const auto limit = leader_link_.get_request().limit;
+    announcer_.poll(log_.contains(limit) ? std::max(limit, release) : release, release);
+    repair_losses();
     report_to_voters();
   }
-  remind_players();
 }
 
 void Sink::start_ticks() {
@@ -118,8 +119,9 @@ void Sink::close_due_ticks() {
     confirmations_.close_tick(open_tick_, presented, switcher_.get_dark_surfaces());
     switcher_.discard_tick(open_tick_);
     store_.store_released(log_, clock_.get_bound());
+    announcer_.start_tick();
     ++open_tick_;
-    record_request_count_ = 0;
+    repair_count_ = 0;
   }
 }
 
@@ -154,17 +156,17 @@ SurfaceSet Sink::present_tick(Duration lateness) {
   return presented;
 }
 
-void Sink::request_missing_records() {
-  if (!presenting_) return;
-  const auto previous_count = record_request_count_;
+void Sink::repair_losses() {
+  const auto previous_count = repair_count_;
   const auto period = context_.rig.frame_rate.get_period();
-  while (
-      record_request_count_ < kRecordRequestPercentages.size() &&
-      context_.check_deadline(get_tick_deadline() -
-                              period * kRecordRequestPercentages.at(record_request_count_) / 100)) {
-    ++record_request_count_;
+  while (repair_count_ < kRepairPercentages.size() &&
+         context_.check_deadline(get_tick_deadline() -
+                                 period * kRepairPercentages.at(repair_count_) / 100)) {
+    ++repair_count_;
   }
-  if (record_request_count_ == previous_count) return;
+  if (repair_count_ == previous_count) return;
+  announcer_.repeat_release(repair_count_ == kRepairPercentages.size());
+  if (!presenting_) return;
   // The cutoff of the open tick has passed, so no release can change its history.
   switcher_.request_missing_records(open_tick_, timeline_.advance_to(open_tick_).get_history());
 }
@@ -177,23 +179,6 @@ void Sink::release_entries() {
   if (!release) return;
   store_.write_marker(*release, open_tick_ - 1);
   follow_log();
-  next_reminder_time_ = context_.now;
-}
-
-void Sink::remind_players() {
-  const auto release = store_.get_release();
-  const auto requested = leader_link_.get_request().limit;
-  const auto limit = log_.contains(requested) ? std::max(requested, release) : release;
-  if (std::exchange(reminded_limit_, limit) != limit) {
-    next_reminder_time_ = std::min(next_reminder_time_, context_.now + kReminderInterval);
-  }
-  const bool is_full = context_.check_interval(next_full_reminder_time_, kFullReminderInterval);
-  if (!context_.check_deadline(next_reminder_time_) && !is_full) return;
-
-  const auto players = players_.list_lagging_players(limit, release, !is_full);
-  context_.multicast_message(players, FeedUpdate{.target = limit, .release = release});
-  next_reminder_time_ = players.empty() ? kDistantFuture : context_.now + kReminderInterval;
-  context_.wake_at(next_reminder_time_);
 }
 
 void Sink::report_to_voters() {

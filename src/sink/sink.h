@@ -2,6 +2,7 @@
 
 #include "clock/reference_clock.h"
 #include "feed/feed_follower.h"
+#include "sink/announcer.h"
 #include "sink/confirmation_tracker.h"
 #include "sink/leader_link.h"
 #include "sink/player_table.h"
@@ -35,9 +36,9 @@ class Sink final : public Node {
   [[nodiscard]] bool is_warm_up_over();
   /// Returns the surfaces that were not blank.
   SurfaceSet present_tick(Duration lateness);
-  void request_missing_records();
+  void repair_losses();
   void release_entries();
-  void remind_players();
+
   void report_to_voters();
 
   /// True if the release is exact and the log has it.
@@ -57,17 +58,15 @@ class Sink final : public Node {
   Switcher switcher_;
   PlayerTable players_;
   LeaderLink leader_link_;
+  Announcer announcer_;
 
   /// The next tick to close. It advances whenever the clock runs, also before presentation starts.
   ShowFrame open_tick_;
   LocalTime tick_start_time_;
-  std::size_t record_request_count_ = 0;
+  std::size_t repair_count_ = 0;
   bool presenting_ = false;
   LocalTime warm_up_start_ = kDistantFuture;
 
-  LogPosition reminded_limit_;
-  LocalTime next_reminder_time_ = kDistantPast;
-  LocalTime next_full_reminder_time_ = kDistantPast;
   LocalTime next_status_time_ = kDistantPast;
 };
 

@@ -6,53 +6,47 @@
 
 namespace cuelock {
 
-bool CueSchedule::add_request(PendingRequest request) {
-  auto& stamped = request.stamped;
-  auto* cue = std::get_if<Cue>(&stamped.request.command);
-  if (cue == nullptr) {
-    const Key target{stamped.target_frame, stamped.target_index};
-    scheduled_.erase(target);
-    return target > last_executed_;
+bool CueSchedule::add_request(TimedRequest request) {
+  const auto key = request.cancel_target.value_or(request.key);
+  auto& cues = scheduled_[key.frame];
+  if (request.cancel_target) {
+    std::erase_if(cues, [&](const ScheduledCue& cue) { return cue.position.index == key.index; });
+  } else {
+    cues.push_back({{request.term, key.index}, std::move(request.actions)});
   }
-  const Key key{stamped.assigned_frame, request.position.index};
-  auto& scheduled = scheduled_.try_emplace(scheduled_.end(), key)->second;
-  scheduled.term = request.position.term;
-  std::erase_if(cue->actions, [&](const Action& action) { return !is_addressed(action); });
-  if (!cue->actions.empty()) scheduled.actions = std::move(cue->actions);
   return key > last_executed_;
 }
 
 bool CueSchedule::advance_to(ShowFrame frame) {
-  while (!scheduled_.empty() && scheduled_.begin()->first.frame <= frame) {
-    const auto& [key, cue] = *scheduled_.begin();
-    for (const auto& action : cue.actions) state_.apply_action(action, key.frame, *rig_);
-    ++history_.cue_sequence;
-    history_.hash = hash_integers(history_.hash, cue.term.value, key.index.value, key.frame.value);
-    last_executed_ = key;
-    scheduled_.erase(scheduled_.begin());
+  for (; !scheduled_.empty() && scheduled_.begin()->first <= frame;
+       scheduled_.erase(scheduled_.begin())) {
+    const auto& [cue_frame, cues] = *scheduled_.begin();
+    for (const auto& [position, actions] : cues) {
+      for (const auto& action : actions) state_.apply_action(action, cue_frame, *rig_);
+      ++history_.cue_sequence;
+      history_.hash =
+          hash_integers(history_.hash, position.term.value, position.index.value, cue_frame.value);
+      last_executed_ = {cue_frame, position.index};
+    }
   }
   return last_executed_.frame <= frame;
 }
 
-std::vector<MediaNeed> CueSchedule::list_media_needs(const PendingRequests& unreleased,
+std::vector<MediaNeed> CueSchedule::list_media_needs(std::span<const TimedRequest> unreleased,
                                                      ShowFrame horizon) const {
-  using KeyedAction = std::pair<Key, const Action*>;
+  using KeyedAction = std::pair<CueKey, const LayerAction*>;
   std::vector<KeyedAction> actions;
-  const auto collect_actions = [&](Key key, const std::vector<Action>& candidates) {
-    for (const auto& action : candidates) {
-      if (is_addressed(action)) actions.emplace_back(key, &action);
+  for (const auto& [frame, cues] : scheduled_) {
+    if (frame > horizon) break;
+    for (const auto& cue : cues) {
+      for (const auto& action : cue.actions)
+        actions.emplace_back(CueKey{frame, cue.position.index}, &action);
     }
-  };
-  for (const auto& [key, cue] : scheduled_) {
-    if (key.frame > horizon) break;
-    collect_actions(key, cue.actions);
   }
-  for (const auto& [position, stamped, reschedule_index] : unreleased) {
-    const Key key{stamped.assigned_frame, position.index};
-    const auto* cue = std::get_if<Cue>(&stamped.request.command);
+  for (const auto& request : unreleased) {
     // A cue that sorts before an executed one has missed its frame and will be rescheduled.
-    if (cue != nullptr && key.frame <= horizon && key > last_executed_)
-      collect_actions(key, cue->actions);
+    if (request.key.frame > horizon || request.key < last_executed_) continue;
+    for (const auto& action : request.actions) actions.emplace_back(request.key, &action);
   }
   std::vector<MediaNeed> needs;
   if (actions.empty()) return needs;

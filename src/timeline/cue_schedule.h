@@ -4,8 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "timeline/pending_requests.h"
-#include "timeline/surface_state.h"
+#include "timeline/timed_request.h"
 
 namespace cuelock {
 
@@ -32,34 +31,26 @@ class CueSchedule {
   CueSchedule(const Rig& rig, std::optional<SurfaceId> surface) : rig_(&rig), surface_(surface) {}
 
   /// These two return false if they would have to undo an executed cue.
-  [[nodiscard]] bool add_request(PendingRequest request);
+  [[nodiscard]] bool add_request(TimedRequest request);
   [[nodiscard]] bool advance_to(ShowFrame frame);
 
   [[nodiscard]] const CueHistory& get_history() const { return history_; }
   [[nodiscard]] const SurfaceState& get_surface_state() const { return state_; }
   /// What the scheduled cues and `unreleased` need, up to `horizon`.
-  [[nodiscard]] std::vector<MediaNeed> list_media_needs(const PendingRequests& unreleased,
+  [[nodiscard]] std::vector<MediaNeed> list_media_needs(std::span<const TimedRequest> unreleased,
                                                         ShowFrame horizon) const;
 
  private:
-  struct Key {
-    ShowFrame frame;
-    LogIndex index;
-    auto operator<=>(const Key&) const = default;
-  };
   struct ScheduledCue {
-    Term term;
-    std::vector<Action> actions;  ///< Only those that address `surface_`.
+    LogPosition position;
+    decltype(TimedRequest::actions) actions;
   };
-
-  [[nodiscard]] bool is_addressed(const Action& action) const {
-    return surface_ && action.surfaces.contains(*surface_);
-  }
 
   const Rig* rig_;
   std::optional<SurfaceId> surface_;
-  std::map<Key, ScheduledCue> scheduled_;
-  Key last_executed_;
+  /// The cues of each frame are in log order.
+  std::map<ShowFrame, std::vector<ScheduledCue>> scheduled_;
+  CueKey last_executed_;
   CueHistory history_;
   SurfaceState state_;
 };

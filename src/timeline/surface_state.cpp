@@ -2,14 +2,14 @@
 
 namespace cuelock {
 
-Layer::Layer(const Action& play, std::int64_t frame_count, ShowFrame frame)
+Layer::Layer(const LayerAction& play, std::int64_t frame_count, ShowFrame frame)
     : asset_(play.asset),
       frame_count_(frame_count),
       loop_(play.loop),
       anchor_frame_(frame),
       anchor_position_(play.position_frames) {}
 
-void Layer::apply_action(const Action& action, ShowFrame frame) {
+void Layer::apply_action(const LayerAction& action, ShowFrame frame) {
   if (action.type == ActionType::kFade) {
     fade_ = {frame, action.duration_frames, get_opacity(frame), action.opacity};
     return;
@@ -35,10 +35,10 @@ std::int64_t Layer::get_opacity(ShowFrame frame) const {
          ((fade_.end_opacity - fade_.start_opacity) * elapsed_frames / fade_.duration_frames);
 }
 
-void SurfaceState::apply_action(const Action& action, ShowFrame frame, const Rig& rig) {
+void SurfaceState::apply_action(const LayerAction& action, ShowFrame frame, const Rig& rig) {
   auto& layer = layers.at(action.layer);
   if (action.type == ActionType::kPlay) {
-    layer.emplace(action, rig.assets.at(action.asset.value).frame_count, frame);
+    layer.emplace(action, rig.assets.at(action.asset).frame_count, frame);
   } else if (action.type == ActionType::kStop) {
     layer.reset();
   } else if (layer) {

@@ -58,13 +58,13 @@ void Timeline::read_entries(LogIndex last) {
     read_position_ = log_.get_position(read_position_.index + 1);
     const auto index = read_position_.index;
     const auto& entry = log_.get_entry(index);
-    auto operation = decode_entry(entry);
-    if (auto* stamped = std::get_if<StampedRequest>(&operation)) {
-      if (entry.timed) unreleased_.push_back({read_position_, std::move(*stamped)});
+    const auto operation = decode_entry(entry);
+    if (const auto* stamped = std::get_if<StampedRequest>(&operation)) {
+      if (entry.timed) unreleased_.emplace_back(read_position_, *stamped, surface_);
     } else if (const auto* reschedule = std::get_if<Reschedule>(&operation)) {
       if (reschedule->release_index < final_position_.index) request_rebuild(index);
       finalize_requests(reschedule->release_index);
-      apply_reschedule(unreleased_, *reschedule, index);
+      apply_reschedule(*reschedule);
       declarations_.push_back({index, reschedule->release_index, true});
     } else if (const auto* outcome = std::get_if<Outcome>(&operation)) {
       finalize_requests(outcome->last_index);
@@ -73,14 +73,25 @@ void Timeline::read_entries(LogIndex last) {
   }
 }
 
+void Timeline::apply_reschedule(const Reschedule& reschedule) {
+  std::erase_if(unreleased_, [&](const TimedRequest& request) {
+    return reschedule.find_refusal(request.key.index) != nullptr;
+  });
+  for (auto& request : unreleased_) {
+    request.key.frame = std::max(request.key.frame, reschedule.frame);
+    request.stamp_index = read_position_.index;
+  }
+}
+
 void Timeline::finalize_requests(LogIndex last) {
   if (last <= final_position_.index) return;
   final_position_ = log_.get_position(last);
-  for (; !unreleased_.empty() && unreleased_.front().position.index <= last;
-       unreleased_.pop_front()) {
-    if (observer_) observer_(unreleased_.front());
-    if (!schedule_.add_request(std::move(unreleased_.front()))) request_rebuild(LogIndex());
+  auto request = unreleased_.begin();
+  for (; request != unreleased_.end() && request->key.index <= last; ++request) {
+    if (observer_) observer_(*request);
+    if (!schedule_.add_request(std::move(*request))) request_rebuild(LogIndex());
   }
+  unreleased_.erase(unreleased_.begin(), request);
 }
 
 void Timeline::request_rebuild(LogIndex release_index) {

@@ -17,7 +17,7 @@ namespace cuelock {
 class Timeline {
  public:
   /// Called for each request whose frame becomes final, and again after a rebuild.
-  using ReleaseObserver = std::function<void(const PendingRequest&)>;
+  using ReleaseObserver = std::function<void(const TimedRequest&)>;
 
   Timeline(NodeContext& context, const Log& log, std::optional<SurfaceId> surface,
            ReleaseObserver observer = {});
@@ -27,7 +27,7 @@ class Timeline {
   /// Executes the released cues up to `frame`.
   const CueSchedule& advance_to(ShowFrame frame);
 
-  [[nodiscard]] const PendingRequests& get_unreleased() const { return unreleased_; }
+  [[nodiscard]] std::span<const TimedRequest> get_unreleased() const { return unreleased_; }
   /// `last_index` of the last released Outcome.
   [[nodiscard]] LogIndex get_decided_index() const { return decided_index_; }
   [[nodiscard]] std::vector<MediaNeed> list_media_needs(ShowFrame horizon) const {
@@ -44,6 +44,7 @@ class Timeline {
 
   void read_log(LogIndex release_index);
   void read_entries(LogIndex last);
+  void apply_reschedule(const Reschedule& reschedule);
   void finalize_requests(LogIndex last);
   void request_rebuild(LogIndex release_index);
   void rebuild_state(LogIndex release_index);
@@ -54,7 +55,7 @@ class Timeline {
   ReleaseObserver observer_;
 
   CueSchedule schedule_;
-  PendingRequests unreleased_;
+  std::vector<TimedRequest> unreleased_;
   std::deque<Declaration> declarations_;
   LogPosition read_position_;
   /// Requests up to here are in `schedule_`. A declaration can take it past `release_index_`.

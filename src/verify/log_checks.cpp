@@ -14,7 +14,7 @@ LogIndex find_last_common_index(const Log& left, const Log& right) {
   for (; index < std::min(left.get_last_index(), right.get_last_index()); ++index) {
     const LogEntry& left_entry = left.get_entry(index + 1);
     const LogEntry& right_entry = right.get_entry(index + 1);
-    if (left_entry.term != right_entry.term || *left_entry.payload != *right_entry.payload) break;
+    if (left_entry.term != right_entry.term || left_entry.payload != right_entry.payload) break;
   }
   return index;
 }

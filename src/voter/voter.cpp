@@ -19,7 +19,7 @@ Voter::Voter(NodeContext& context, Disk& disk)
       clock_(context, store_.get_hard_state().clock_bound),
       ledger_(context, log_),
       gateway_(context, ledger_.get_state()),
-      publisher_(context, log_),
+      publisher_(context, log_, sink_status_.surfaces),
       sink_fetcher_(context, log_, {context.rig.get_sink()}) {
   sink_status_.surfaces.resize(context.rig.surfaces.size());
 }

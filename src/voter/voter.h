@@ -48,13 +48,14 @@ class Voter final : public Node {
   ClockFollower clock_;
   Ledger ledger_;
   Gateway gateway_;
+  SinkStatus sink_status_;
   FeedPublisher publisher_;
   Fetcher sink_fetcher_;
   std::optional<Sequencer> sequencer_;
 
   /// The highest release that this voter has heard of. Its log may not have it yet.
   LogPosition release_;
-  SinkStatus sink_status_;
+
   LocalTime sink_status_time_ = kDistantPast;
   LocalTime forced_until_ = kDistantPast;
 };

@@ -9,7 +9,6 @@
 #include <array>
 #include <boost/preprocessor/seq/for_each.hpp>
 #include <boost/preprocessor/variadic/to_seq.hpp>
-#include <memory>
 #include <optional>
 #include <string>
 #include <type_traits>
@@ -67,16 +66,6 @@ template <>
 struct Scalar<VoterSet> {
   static std::uint64_t encode(VoterSet set) { return set.to_ullong(); }
   static VoterSet decode(std::uint64_t bits) { return {bits}; }
-};
-
-template <>
-struct Scalar<std::shared_ptr<const std::string>> {
-  static const std::string& encode(const std::shared_ptr<const std::string>& bytes) {
-    return *bytes;
-  }
-  static auto decode(const std::string& bytes) {
-    return std::make_shared<const std::string>(bytes);
-  }
 };
 
 /// Specialised by CUELOCK_MAPPING for each struct and variant, with `copy(model, message)`.

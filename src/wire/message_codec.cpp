@@ -6,8 +6,32 @@ namespace cuelock {
 namespace wire {
 
 CUELOCK_MAP_FIELDS(LogPosition, term, index)
-CUELOCK_MAP_FIELDS(LogEntry, term, timed, payload)
-CUELOCK_MAP_FIELDS(LogSlice, previous, entries)
+
+template <>
+struct Mapping<LogSlice> {
+  static void copy(const LogSlice& slice, proto::LogSlice& message) {
+    Mapping<LogPosition>::copy(slice.previous, *message.mutable_previous());
+    for (const auto& [term, timed, payload] : slice.entries) {
+      message.add_terms(term.value);
+      message.add_timed(timed);
+      message.add_payload_sizes(payload.size());
+      message.mutable_payloads()->append(payload.get_view());
+    }
+  }
+  static void copy(LogSlice& slice, const proto::LogSlice& message) {
+    Mapping<LogPosition>::copy(slice.previous, message.previous());
+    const int count =
+        std::min({message.terms_size(), message.timed_size(), message.payload_sizes_size()});
+    if (count == 0) return;
+    SharedBytes payloads(message.payloads());
+    slice.entries.reserve(count);
+    for (int index = 0; index < count; ++index) {
+      slice.entries.push_back({Term(message.terms(index)), message.timed(index),
+                               payloads.take_prefix(message.payload_sizes(index))});
+    }
+  }
+};
+
 CUELOCK_MAP_FIELDS(ClockBound, era, limit)
 CUELOCK_MAP_FIELDS(HardState, term, voted_for, complete, clock_bound)
 CUELOCK_MAP_FIELDS(LogRecord, hard_state, slice, writer)

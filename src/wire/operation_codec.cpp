@@ -30,12 +30,11 @@ CUELOCK_MAPPING(Operation) {
 }  // namespace wire
 
 LogEntry encode_entry(Term term, const Operation& operation) {
-  return {term, is_timed(operation),
-          std::make_shared<const std::string>(wire::serialize_as<proto::Operation>(operation))};
+  return {term, is_timed(operation), SharedBytes(wire::serialize_as<proto::Operation>(operation))};
 }
 
 Operation decode_entry(const LogEntry& entry) {
-  auto operation = wire::parse_as<proto::Operation, Operation>(*entry.payload);
+  auto operation = wire::parse_as<proto::Operation, Operation>(entry.payload.get_view());
   CUELOCK_INVARIANT(operation.has_value());
   return *std::move(operation);
 }

@@ -9,29 +9,36 @@
 namespace cuelock {
 
 /// A datagram is this header, the body, optional zero padding, and a tag over all of them.
+/// The first 24 bytes never repeat and serve as the nonce.
 struct [[gnu::packed]] SecureChannel::Header {
   std::uint64_t sender_incarnation;
-  std::uint64_t receiver_incarnation;
+
   std::uint64_t counter;
   std::uint16_t sender;
   std::uint16_t receiver;
   std::uint16_t fragment_index;
   std::uint16_t fragment_count;  ///< 0 in a greeting.
+  std::uint64_t receiver_incarnation;
   std::uint16_t body_bytes;
 };
 
 namespace {
 
 constexpr int kProtocolVersion = 1;
-constexpr std::size_t kTagBytes = crypto_verify_16_BYTES;
+constexpr std::size_t kTagBytes = crypto_aead_xchacha20poly1305_ietf_ABYTES;
 
-template <std::size_t Size>
-std::array<std::uint8_t, Size> compute_keyed_hash(const SecureChannel::Key& key,
-                                                  std::string_view bytes) {
-  std::array<std::uint8_t, Size> hash{};
-  crypto_generichash(hash.data(), Size, reinterpret_cast<const std::uint8_t*>(bytes.data()),
-                     bytes.size(), key.data(), key.size());
-  return hash;
+const std::uint8_t* as_bytes(std::string_view text) {
+  return reinterpret_cast<const std::uint8_t*>(text.data());
+}
+
+/// XChaCha20-Poly1305 with `content` as associated data and nothing to encrypt.
+std::array<std::uint8_t, kTagBytes> compute_tag(const SecureChannel::Key& key,
+                                                std::string_view content) {
+  std::array<std::uint8_t, kTagBytes> tag{};
+  crypto_aead_xchacha20poly1305_ietf_encrypt(tag.data(), nullptr, nullptr, 0, as_bytes(content),
+                                             content.size(), nullptr, as_bytes(content),
+                                             key.data());
+  return tag;
 }
 
 }  // namespace
@@ -44,7 +51,8 @@ SecureChannel::SecureChannel(const Key& cluster_key, const Rig& rig, NodeId id,
   auto scope = fmt::format("cuelock {} {} {}", kProtocolVersion, rig.voter_count,
                            format_frame_rate(rig.frame_rate));
   for (const auto& surface : rig.surfaces) scope += '\n' + surface.name;
-  key_ = compute_keyed_hash<sizeof(Key)>(cluster_key, scope);
+  crypto_generichash(key_.data(), key_.size(), as_bytes(scope), scope.size(), cluster_key.data(),
+                     cluster_key.size());
 }
 
 void SecureChannel::seal_message(NodeId receiver, std::string_view message, bool padded,
@@ -53,18 +61,18 @@ void SecureChannel::seal_message(NodeId receiver, std::string_view message, bool
   const auto fragment_count = (message.size() + kMaxBodyBytes - 1) / kMaxBodyBytes;
   CUELOCK_INVARIANT(fragment_count > 0 && fragment_count <= UINT16_MAX);
   for (std::size_t index = 0; index < fragment_count; ++index) {
-    seal_datagram({.receiver_incarnation = peers_.at(receiver.value).incarnation.value,
-                   .receiver = static_cast<std::uint16_t>(receiver.value),
+    seal_datagram({.receiver = static_cast<std::uint16_t>(receiver.value),
                    .fragment_index = static_cast<std::uint16_t>(index),
-                   .fragment_count = static_cast<std::uint16_t>(fragment_count)},
+                   .fragment_count = static_cast<std::uint16_t>(fragment_count),
+                   .receiver_incarnation = peers_.at(receiver.value).incarnation.value},
                   message.substr(index * kMaxBodyBytes, kMaxBodyBytes), padded, output);
   }
 }
 
 std::string SecureChannel::seal_greeting(NodeId receiver, Incarnation receiver_incarnation) {
   std::string output;
-  seal_datagram({.receiver_incarnation = receiver_incarnation.value,
-                 .receiver = static_cast<std::uint16_t>(receiver.value)},
+  seal_datagram({.receiver = static_cast<std::uint16_t>(receiver.value),
+                 .receiver_incarnation = receiver_incarnation.value},
                 {}, false, output);
   return output;
 }
@@ -78,7 +86,7 @@ void SecureChannel::seal_datagram(Header header, std::string_view body, bool pad
   const auto start = output.size();
   output.append(reinterpret_cast<const char*>(&header), sizeof header).append(body);
   if (padded) output.resize(start + kMaxDatagramBytes - kTagBytes);
-  const auto tag = compute_keyed_hash<kTagBytes>(key_, std::string_view(output).substr(start));
+  const auto tag = compute_tag(key_, std::string_view(output).substr(start));
   output.append(reinterpret_cast<const char*>(tag.data()), tag.size());
 }
 
@@ -86,8 +94,8 @@ SecureChannel::OpenedDatagram SecureChannel::open_datagram(std::string_view data
   Header header{};
   if (datagram.size() < sizeof header + kTagBytes) return {};
   const auto content = datagram.substr(0, datagram.size() - kTagBytes);
-  const auto* tag = reinterpret_cast<const std::uint8_t*>(&datagram[content.size()]);
-  if (crypto_verify_16(compute_keyed_hash<kTagBytes>(key_, content).data(), tag) != 0) return {};
+  const auto* tag = as_bytes(datagram.substr(content.size()));
+  if (crypto_verify_16(compute_tag(key_, content).data(), tag) != 0) return {};
   std::memcpy(&header, content.data(), sizeof header);
   if (header.receiver != id_.value || header.sender >= peers_.size()) return {};
 

@@ -32,7 +32,7 @@ inline LogPosition make_position(std::int64_t term, std::int64_t index) {
 inline Log make_log(const std::vector<int>& terms, std::size_t payload_bytes = 1) {
   Log log;
   for (const int term : terms) {
-    log.append_entry({Term(term), true, std::make_shared<const std::string>(payload_bytes, 'x')});
+    log.append_entry({Term(term), true, SharedBytes(std::string(payload_bytes, 'x'))});
   }
   return log;
 }

@@ -36,7 +36,7 @@ TEST(OperationCodec, PreservesEveryField) {
 
 TEST(OperationCodec, StoredEncodingIsStable) {
   const auto entry = encode_entry(Term(1), Reschedule{LogIndex(5), ShowFrame(300), {SurfaceId(1)}});
-  EXPECT_EQ(*entry.payload, "\x2a\x08\x08\x05\x10\xac\x02\x1a\x01\x02");
+  EXPECT_EQ(entry.payload.get_view(), "\x2a\x08\x08\x05\x10\xac\x02\x1a\x01\x02");
   EXPECT_TRUE(entry.timed);
 }
 
