@@ -56,7 +56,7 @@ void start_logger(const std::string& node_name) {
 /// would otherwise be a large share of the time that a node spends on a burst.
 void prefault_heap() {
   constexpr std::size_t kHugePageBytes = 2U << 20U;
-  constexpr std::size_t kPrefaultBytes = 6 * kHugePageBytes;
+  constexpr std::size_t kPrefaultBytes = 4 * kHugePageBytes;
   // NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet.
   ::mallopt(M_MMAP_THRESHOLD, 2 * kPrefaultBytes);
   ::mallopt(M_TRIM_THRESHOLD, 4 * kPrefaultBytes);

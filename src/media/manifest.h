@@ -16,12 +16,12 @@ namespace cuelock {
 
 inline constexpr std::size_t kMediaFrameBytes = 4096;
 /// A chunk is the unit of verification and caching. The last chunk of an asset may be shorter.
-inline constexpr std::size_t kChunkBytes = 65536;
+inline constexpr std::size_t kChunkBytes = 16384;
 inline constexpr std::size_t kFramesPerChunk = kChunkBytes / kMediaFrameBytes;
 inline constexpr std::size_t kMaxAssetCount = 10'000;
 
 /// The chunk table is this header followed by the digest of every chunk of every asset, in order.
-/// It stays on disk: it has 256 MB for 1 TB of media.
+/// It stays on disk: it has 1 GB for 1 TB of media.
 inline constexpr std::string_view kChunkTableHeader = "cuelock-chunks-1";
 inline constexpr std::string_view kChunkTableFileName = "manifest.chunks";
 

@@ -16,8 +16,8 @@ namespace cuelock {
 /// cache can serve is loaded at once; any other goes to a loader thread.
 class MediaCache final : public MediaSource {
  public:
-  /// 6 MiB.
-  static constexpr std::size_t kDefaultCapacity = 96;
+  /// 2 MiB.
+  static constexpr std::size_t kDefaultCapacity = 128;
   /// Bounds the time that misses add to one poll to about 1 ms.
   static constexpr std::size_t kMaxInlineLoadsPerPoll = 64;
   /// The minimum time between two attempts to load a corrupt or missing chunk.

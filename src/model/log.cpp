@@ -5,8 +5,8 @@
 namespace cuelock {
 namespace {
 
-/// An upper bound on the encoding of an entry's term, flag and lengths.
-constexpr std::size_t kEntryOverheadBytes = 9;
+/// An upper bound on the encoding of an entry's fields other than the payload.
+constexpr std::size_t kEntryOverheadBytes = 22;
 
 }  // namespace
 

@@ -18,6 +18,13 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
+/// Lets a player count a cue for other surfaces without decoding it.
+struct CueSummary {
+  ShowFrame frame;
+  /// SurfaceSet::get_mask of the addressed surfaces; 0 if the entry is not a cue.
+  std::uint64_t surface_mask = 0;
+};
+
 /// Consensus, storage and the feed copy entries without decoding them.
 struct LogEntry {
   Term term;
@@ -25,6 +32,7 @@ struct LogEntry {
   bool timed = false;
   /// An encoded Operation; see wire/operation_codec.h.
   SharedBytes payload;
+  CueSummary summary;
 };
 
 /// Consecutive entries that follow `previous`.

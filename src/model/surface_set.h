@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <initializer_list>
+#include <numeric>
 #include <string_view>
 #include <vector>
 
@@ -34,6 +35,11 @@ class SurfaceSet {
     return (words_.at(surface.value / kWordBits) & get_mask(surface)) != 0;
   }
   [[nodiscard]] bool empty() const { return *this == SurfaceSet(); }
+
+  /// Bit `i % 64` is set for each surface `i`, so sets with disjoint masks are disjoint.
+  [[nodiscard]] std::uint64_t get_mask() const {
+    return std::reduce(words_.begin(), words_.end(), std::uint64_t{0}, std::bit_or{});
+  }
 
   /// Union, intersection and difference.
   SurfaceSet operator|(const SurfaceSet& other) const {

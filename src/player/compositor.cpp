@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t kHashedWordsPerLayer = 5;
 /// The far distance keeps steady playback loaded. The near one covers a layer that has just
 /// started.
-constexpr std::array<std::int64_t, 2> kPrefetchDistances{1, 12};
+constexpr std::array<std::int64_t, 2> kPrefetchDistances{2, 8};
 
 }  // namespace
 

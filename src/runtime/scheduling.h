@@ -14,8 +14,8 @@ namespace cuelock {
 enum class Priority : std::uint8_t {
   kNormal = 0,  ///< SCHED_OTHER
   kPlayer = 10,
-  kLoadGenerator = 15,
   kVoter = 20,
+  kLoadGenerator = 25,  ///< Consoles are separate machines, which no voter can preempt.
   kSink = 30,
   kStallProbe = 40,
 };

@@ -28,10 +28,13 @@ void Ledger::follow_log() {
     reset_state();
   }
   while (position_.index < log_.get_last_index()) {
-    position_ = log_.get_position(position_.index + 1);
-    auto operation = decode_entry(log_.get_entry(position_.index));
-    std::visit([this](auto& alternative) { apply_operation(alternative); }, operation);
+    apply_appended(decode_entry(log_.get_entry(position_.index + 1)));
   }
+}
+
+void Ledger::apply_appended(Operation operation) {
+  position_ = log_.get_position(position_.index + 1);
+  std::visit([this](auto& alternative) { apply_operation(alternative); }, operation);
 }
 
 RequestRecord& Ledger::add_record(const StampedRequest& stamped) {

@@ -50,6 +50,8 @@ class Ledger {
 
   /// Reads new entries, or the whole log again if a suffix was replaced.
   void follow_log();
+  /// The same for a log that has only gained `operation`, without decoding it.
+  void apply_appended(Operation operation);
   [[nodiscard]] const LedgerState& get_state() const { return state_; }
 
  private:

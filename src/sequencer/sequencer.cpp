@@ -94,9 +94,9 @@ StampInputs Sequencer::get_stamp_inputs() const {
           dark_surfaces_};
 }
 
-LogIndex Sequencer::append_operation(const Operation& operation) {
+LogIndex Sequencer::append_operation(Operation operation) {
   const auto index = store_.append_operation(operation);
-  ledger_.follow_log();
+  ledger_.apply_appended(std::move(operation));
   return index;
 }
 

@@ -34,7 +34,7 @@ class Sequencer {
   [[nodiscard]] bool is_clock_current() const;
   [[nodiscard]] StampInputs get_stamp_inputs() const;
 
-  LogIndex append_operation(const Operation& operation);
+  LogIndex append_operation(Operation operation);
   void start_round();
   void append_reschedule(Incarnation sink_incarnation);
   void append_outcome(Outcome outcome);

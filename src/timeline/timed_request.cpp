@@ -4,10 +4,8 @@ namespace cuelock {
 
 TimedRequest::TimedRequest(LogPosition position, const StampedRequest& stamped,
                            std::optional<SurfaceId> surface)
-    : key{stamped.assigned_frame, position.index},
-      term(position.term),
-      stamp_index(position.index),
-      required_surfaces(stamped.get_required_surfaces()) {
+    : TimedRequest(position, stamped.assigned_frame) {
+  required_surfaces = stamped.get_required_surfaces();
   const auto* cue = std::get_if<Cue>(&stamped.request.command);
   if (cue == nullptr) {
     cancel_target = {stamped.target_frame, stamped.target_index};

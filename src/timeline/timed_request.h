@@ -23,6 +23,10 @@ struct TimedRequest {
   TimedRequest(LogPosition position, const StampedRequest& stamped,
                std::optional<SurfaceId> surface);
 
+  /// A cue that does not address this node's surface.
+  TimedRequest(LogPosition position, ShowFrame frame)
+      : key{frame, position.index}, term(position.term), stamp_index(position.index) {}
+
   CueKey key;
   Term term;
   /// The entry that fixed `key.frame`: the request's own, or the last Reschedule that covered it.

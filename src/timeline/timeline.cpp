@@ -54,10 +54,15 @@ void Timeline::read_log(LogIndex release_index) {
 }
 
 void Timeline::read_entries(LogIndex last) {
+  const auto own_mask = surface_ ? SurfaceSet{*surface_}.get_mask() : UINT64_MAX;
   while (read_position_.index < last) {
     read_position_ = log_.get_position(read_position_.index + 1);
     const auto index = read_position_.index;
     const auto& entry = log_.get_entry(index);
+    if (entry.summary.surface_mask != 0 && (entry.summary.surface_mask & own_mask) == 0) {
+      unreleased_.emplace_back(read_position_, entry.summary.frame);
+      continue;
+    }
     const auto operation = decode_entry(entry);
     if (const auto* stamped = std::get_if<StampedRequest>(&operation)) {
       if (entry.timed) unreleased_.emplace_back(read_position_, *stamped, surface_);

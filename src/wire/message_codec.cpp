@@ -11,9 +11,11 @@ template <>
 struct Mapping<LogSlice> {
   static void copy(const LogSlice& slice, proto::LogSlice& message) {
     Mapping<LogPosition>::copy(slice.previous, *message.mutable_previous());
-    for (const auto& [term, timed, payload] : slice.entries) {
+    for (const auto& [term, timed, payload, summary] : slice.entries) {
       message.add_terms(term.value);
       message.add_timed(timed);
+      message.add_frames(summary.frame.value);
+      message.add_surface_masks(summary.surface_mask);
       message.add_payload_sizes(payload.size());
       message.mutable_payloads()->append(payload.get_view());
     }
@@ -21,13 +23,16 @@ struct Mapping<LogSlice> {
   static void copy(LogSlice& slice, const proto::LogSlice& message) {
     Mapping<LogPosition>::copy(slice.previous, message.previous());
     const int count =
-        std::min({message.terms_size(), message.timed_size(), message.payload_sizes_size()});
+        std::min({message.terms_size(), message.timed_size(), message.payload_sizes_size(),
+                  message.frames_size(), message.surface_masks_size()});
     if (count == 0) return;
     SharedBytes payloads(message.payloads());
     slice.entries.reserve(count);
     for (int index = 0; index < count; ++index) {
-      slice.entries.push_back({Term(message.terms(index)), message.timed(index),
-                               payloads.take_prefix(message.payload_sizes(index))});
+      slice.entries.push_back({Term(message.terms(index)),
+                               message.timed(index),
+                               payloads.take_prefix(message.payload_sizes(index)),
+                               {ShowFrame(message.frames(index)), message.surface_masks(index)}});
     }
   }
 };

@@ -30,7 +30,12 @@ CUELOCK_MAPPING(Operation) {
 }  // namespace wire
 
 LogEntry encode_entry(Term term, const Operation& operation) {
-  return {term, is_timed(operation), SharedBytes(wire::serialize_as<proto::Operation>(operation))};
+  CueSummary summary;
+  if (const auto* stamped = std::get_if<StampedRequest>(&operation)) {
+    summary = {stamped->assigned_frame, get_addressed_surfaces(stamped->request).get_mask()};
+  }
+  return {term, is_timed(operation), SharedBytes(wire::serialize_as<proto::Operation>(operation)),
+          summary};
 }
 
 Operation decode_entry(const LogEntry& entry) {
