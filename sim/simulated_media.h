@@ -20,6 +20,10 @@ class SimulatedMedia final : public MediaSource, public Renderer {
                  std::function<void()> completion_handler);
 
   std::optional<std::string_view> request_frame(MediaPosition position) override;
+  void select_version(MediaVersion version) override { version_ = version; }
+  [[nodiscard]] MediaStatus get_status() const override {
+    return {.version = version_, .phase = MediaPhase::kVerified};
+  }
   /// Takes no simulated time; the record's content hash covers what was rendered.
   void render_frame(std::span<const std::string_view> layers) override;
 
@@ -34,6 +38,7 @@ class SimulatedMedia final : public MediaSource, public Renderer {
   Scheduler& scheduler_;
   Random& random_;
   const Rig& rig_;
+  MediaVersion version_;
   std::function<void()> completion_handler_;
   /// When each chunk is in memory, indexed by asset, then chunk; kNever until it is requested.
   std::vector<std::vector<GlobalTime>> ready_times_;

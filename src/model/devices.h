@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "model/frame_record.h"
+#include "model/media.h"
 
 namespace cuelock {
 
@@ -43,6 +44,8 @@ class Disk {
 struct MediaPosition {
   AssetId asset;
   std::int64_t frame = 0;
+  /// 0 denotes Rig::media_version.
+  MediaVersion version;
   bool operator==(const MediaPosition&) const = default;
 };
 
@@ -54,6 +57,10 @@ class MediaSource {
   /// The bytes of a media frame, valid until the current poll returns. If they are not in memory,
   /// starts loading them and returns nothing; the host polls the player when they are.
   virtual std::optional<std::string_view> request_frame(MediaPosition position) = 0;
+  /// Sets the active version, which is verified in the background; 0 denotes Rig::media_version.
+  /// Cheap enough to call on every tick.
+  virtual void select_version(MediaVersion version) = 0;
+  [[nodiscard]] virtual MediaStatus get_status() const = 0;
 };
 
 class Renderer {

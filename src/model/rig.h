@@ -6,6 +6,7 @@
 
 #include "base/frame_rate.h"
 #include "base/types.h"
+#include "model/media.h"
 #include "model/surface_set.h"
 
 namespace cuelock {
@@ -35,6 +36,8 @@ struct Rig {
   std::vector<Asset> assets;      ///< Indexed by AssetId, in manifest order.
   FrameRate frame_rate;
   std::int64_t lead_frames = 3;
+  /// The version of `assets`, with which the show starts.
+  MediaVersion media_version;
 
   [[nodiscard]] std::size_t get_node_count() const {
     return voter_count + 1 + (surfaces.size() * kSlotCount);

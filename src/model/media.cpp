@@ -1,0 +1,23 @@
+#include "model/media.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+
+namespace cuelock {
+
+std::string format_media_version(MediaVersion version) {
+  return fmt::format("{:016x}", version.value);
+}
+
+std::optional<MediaVersion> parse_media_version(std::string_view text) {
+  constexpr int kBase = 16;
+  MediaVersion version;
+  if (text.size() != 2 * sizeof(version) ||
+      std::from_chars(text.begin(), text.end(), version.value, kBase).ptr != text.end()) {
+    return std::nullopt;
+  }
+  return version;
+}
+
+}  // namespace cuelock

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "base/types.h"
+
+namespace cuelock {
+
+/// The first 64 bits of the digest of a manifest, which covers every byte of the media.
+using MediaVersion = Tagged<struct MediaVersionTag, std::uint64_t>;
+
+inline constexpr std::size_t kMaxReportedVersionCount = 8;
+
+enum class MediaPhase : std::uint8_t {
+  kVerifying,
+  kRepairing,  ///< Some chunks are damaged, and the player is fetching them.
+  kVerified,
+  kMissing,  ///< The player has no valid manifest of the version.
+};
+
+/// One player's verification of the active media version.
+struct MediaStatus {
+  MediaVersion version;
+  MediaPhase phase = MediaPhase::kVerifying;
+  std::int64_t verified_bytes = 0;
+  std::int64_t total_bytes = 0;
+  std::int64_t repaired_chunk_count = 0;
+  /// Found and not yet repaired.
+  std::int64_t damaged_chunk_count = 0;
+  Duration remaining_time{};
+  /// The newest kMaxReportedVersionCount versions that are completely staged, oldest first.
+  std::vector<MediaVersion> staged_versions;
+
+  bool operator==(const MediaStatus&) const = default;
+};
+
+/// 16 hexadecimal digits.
+[[nodiscard]] std::string format_media_version(MediaVersion version);
+[[nodiscard]] std::optional<MediaVersion> parse_media_version(std::string_view text);
+
+}  // namespace cuelock
