@@ -31,10 +31,14 @@ std::optional<std::uint64_t> compose_frame(const SurfaceState& state, ShowFrame 
     media_frames.push_back(*bytes);
     words.insert(words.end(),
                  {index, position.asset.value, static_cast<std::uint64_t>(position.frame),
-                  static_cast<std::uint64_t>(layer->get_opacity(frame)), hash_bytes(*bytes)});
+                  static_cast<std::uint64_t>(layer->get_opacity(frame)), 0});
   }
   if (!complete) return std::nullopt;
   renderer.render_frame({media_frames.data(), media_frames.size()});
+  // Hashing comes second because the renderer has then brought the bytes into the CPU cache.
+  for (std::size_t index = 0; index < media_frames.size(); ++index) {
+    words[((index + 1) * kHashedWordsPerLayer) - 1] = hash_bytes(media_frames[index]);
+  }
   return hash_words({words.data(), words.size()});
 }
 
