@@ -35,7 +35,7 @@ Transport::Transport(NodeContext& context, const SecureChannel::Key& key,
 void Transport::receive_messages(Node& node) {
   const auto deadline = read_monotonic_clock() + kMaxReceiveDuration;
   for (bool more = true; more;) {
-    context_.now = read_monotonic_clock();
+    context_.now = std::min(read_monotonic_clock(), deadline);
     more = receive_batch(node, Delivery::kDeferred, deadline);
     more = receive_batch(node, Delivery::kUrgent, deadline) || more;
   }

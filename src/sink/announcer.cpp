@@ -46,7 +46,7 @@ bool Announcer::remind_blocking_surfaces() {
             players_.get_held_index(surface, update_.target) == update_.target.index);
   });
   context_.multicast_message(players, update_);
-  return !players.empty();
+  return !players.empty() || update_.target != update_.release;
 }
 
 void Announcer::repeat_release(bool is_last_in_tick) {

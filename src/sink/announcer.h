@@ -26,7 +26,7 @@ class Announcer {
 
  private:
   void announce_release();
-  /// Returns whether any player was reminded.
+  /// Returns whether another reminder may be needed, if only for a player that is not ready yet.
   bool remind_blocking_surfaces();
 
   NodeContext& context_;

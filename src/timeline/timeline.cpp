@@ -84,6 +84,7 @@ void Timeline::apply_reschedule(const Reschedule& reschedule) {
   });
   for (auto& request : unreleased_) {
     request.key.frame = std::max(request.key.frame, reschedule.frame);
+    request.required_surfaces = request.required_surfaces - reschedule.out_of_service;
     request.stamp_index = read_position_.index;
   }
 }
