@@ -5,6 +5,7 @@ cuelock_add_component(cli DEPENDS
   cuelock_runtime
   # Operation
   cuelock_client
+  cuelock_staging
 
   # Audit
   cuelock_verify

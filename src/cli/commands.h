@@ -19,6 +19,7 @@ void add_status_command(CLI::App& program);
 void add_cue_command(CLI::App& program);
 void add_cancel_command(CLI::App& program);
 void add_surface_command(CLI::App& program);
+void add_media_command(CLI::App& program);
 void add_recover_command(CLI::App& program);
 
 // Audit

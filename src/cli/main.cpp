@@ -27,6 +27,7 @@ ExitStatus run_program(int argument_count, char** arguments) {
   add_cue_command(program);
   add_cancel_command(program);
   add_surface_command(program);
+  add_media_command(program);
   add_recover_command(program);
 
   // Audit

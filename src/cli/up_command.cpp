@@ -4,27 +4,12 @@
 
 #include "cli/commands.h"
 #include "runtime/local_cluster.h"
-#include "system/address.h"
 #include "system/notifier.h"
 
 namespace cuelock {
 namespace {
 
 constexpr Duration kExitPollInterval = 100ms;
-
-Result<std::vector<NodeId>> list_local_nodes(const ClusterConfig& config) {
-  std::vector<NodeId> nodes;
-  for (const NodeConfig& node : config.nodes) {
-    const auto address = resolve_address(node.host, node.cluster_port);
-    if (!address) return make_error("{}: {}", node.name, address.error().message);
-    if (is_local_address(address->sin_addr)) nodes.push_back(node.id);
-  }
-  if (nodes.empty()) {
-    return make_error("no node in {} has a host that is an address of this machine",
-                      config.directory.string());
-  }
-  return nodes;
-}
 
 void print_started_nodes(const LocalCluster& cluster, std::span<const NodeId> nodes) {
   const ClusterConfig& config = cluster.get_config();
@@ -40,7 +25,7 @@ void print_started_nodes(const LocalCluster& cluster, std::span<const NodeId> no
 Result<ExitStatus> run_up(const std::filesystem::path& directory) {
   const auto config = load_cluster_config(directory);
   if (!config) return tl::unexpected(config.error());
-  const auto nodes = list_local_nodes(*config);
+  const auto nodes = config->list_local_nodes();
   if (!nodes) return tl::unexpected(nodes.error());
 
   // Reporting a node's exit to a closed pipe must not end the other nodes.

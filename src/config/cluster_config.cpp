@@ -5,6 +5,7 @@
 #include "config/cluster_file.h"
 #include "config/manifest_file.h"
 #include "config/secrets.h"
+#include "system/address.h"
 
 namespace cuelock {
 namespace {
@@ -20,6 +21,24 @@ std::optional<Id> find_by_name(const std::vector<Item>& items, std::string_view 
 
 std::string NodeConfig::get_http_url() const {
   return fmt::format("http://{}:{}", host, http_port);
+}
+
+std::filesystem::path ClusterConfig::get_budget_path() const {
+  return fmt::format("/dev/shm/cuelock-{}-{}.budget-1", ::geteuid(), cluster_id);
+}
+
+Result<std::vector<NodeId>> ClusterConfig::list_local_nodes() const {
+  std::vector<NodeId> local_nodes;
+  for (const NodeConfig& node : nodes) {
+    const auto address = resolve_address(node.host, node.cluster_port);
+    if (!address) return make_error("{}: {}", node.name, address.error().message);
+    if (is_local_address(address->sin_addr)) local_nodes.push_back(node.id);
+  }
+  if (local_nodes.empty()) {
+    return make_error("no node in {} has a host that is an address of this machine",
+                      directory.string());
+  }
+  return local_nodes;
 }
 
 std::optional<NodeId> ClusterConfig::find_node(std::string_view name) const {
@@ -45,7 +64,8 @@ Result<ClusterConfig> load_cluster_config(const std::filesystem::path& directory
   if (!config) return config;
   auto manifest = read_manifest_file(config->directory);
   if (!manifest) return tl::unexpected(manifest.error());
-  config->rig.assets = manifest->assets;
+  config->rig.assets = manifest->list_assets();
+  config->rig.media_version = manifest->compute_version();
   config->manifest = std::move(*manifest);
   if (const auto result = read_secrets(*config); !result) return tl::unexpected(result.error());
   return config;

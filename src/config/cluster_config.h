@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "media/manifest.h"
+#include "media/chunk_table.h"
 #include "model/rig.h"
 
 namespace cuelock {
@@ -19,6 +19,10 @@ using ClusterKey = std::array<unsigned char, 32>;
 /// A node also receives on the UDP port this far above its `cluster_port`.
 inline constexpr std::uint16_t kDeferredPortOffset = 1;
 
+inline constexpr std::int64_t kMegabyte = 1'000'000;
+inline constexpr std::int64_t kDefaultVerifyRate = 100 * kMegabyte;
+inline constexpr std::int64_t kDefaultRepairRate = 50 * kMegabyte;
+
 /// Paths are absolute. A port or path that the role does not use is 0 or empty.
 struct NodeConfig {
   NodeId id;
@@ -26,12 +30,16 @@ struct NodeConfig {
   Role role = Role::kVoter;
   /// An IPv4 address or a name, for `resolve_address`. The node binds every socket to it.
   std::string host;
-  std::uint16_t cluster_port = 0;  ///< UDP, for messages between nodes.
+  std::uint16_t cluster_port = 0;  ///< UDP for messages, and TCP for media repair.
   std::uint16_t http_port = 0;     ///< Voters and the sink.
   std::uint16_t osc_port = 0;      ///< Voters.
   std::filesystem::path data_directory;
   std::filesystem::path media_directory;  ///< Players.
   std::filesystem::path marker_path;      ///< Voters and the sink.
+  /// Whether a player runs the background verification pass.
+  bool verify_media = true;
+  /// A player's own rate, in place of a share of ClusterConfig::verify_rate.
+  std::optional<std::int64_t> verify_rate;
 
   /// "http://host:port", without a trailing slash.
   [[nodiscard]] std::string get_http_url() const;
@@ -51,6 +59,9 @@ struct ClusterConfig {
   std::int64_t decode_us = 0;
   /// Whether the two players of a surface run on disjoint halves of the allowed cores.
   bool split_player_cores = false;
+  /// In bytes per second, for all players of a host together. 0 is unthrottled.
+  std::int64_t verify_rate = kDefaultVerifyRate;
+  std::int64_t repair_rate = kDefaultRepairRate;
 
   ClusterKey cluster_key{};
   std::string operator_token;
@@ -60,6 +71,10 @@ struct ClusterConfig {
   [[nodiscard]] std::filesystem::path get_chunk_table_path() const {
     return directory / kChunkTableFileName;
   }
+  /// The file of the HostBudget.
+  [[nodiscard]] std::filesystem::path get_budget_path() const;
+  /// The nodes whose host is this machine. Resolving names may block.
+  [[nodiscard]] Result<std::vector<NodeId>> list_local_nodes() const;
   [[nodiscard]] std::optional<NodeId> find_node(std::string_view name) const;
   [[nodiscard]] std::optional<SurfaceId> find_surface(std::string_view name) const;
   [[nodiscard]] std::optional<AssetId> find_asset(std::string_view name) const;

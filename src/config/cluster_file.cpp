@@ -34,6 +34,9 @@ decode_us = {}
 # Runs the two players of a surface on different halves of the cores.
 # Set it to false when they are on different machines.
 split_player_cores = {}
+# The rates of media verification and repair, shared by the players of a machine. 0 is unthrottled.
+verify_mb_per_second = {}
+repair_mb_per_second = {}
 )";
 
 /// Rejects a socket address or a data directory that is used twice.
@@ -61,8 +64,18 @@ bool is_valid_host(const std::string& host) {
   });
 }
 
+/// Converts megabytes per second to bytes per second.
+std::optional<std::int64_t> read_rate(const TableReader& table, std::string_view key) {
+  constexpr std::int64_t kMaxRate = 100'000;
+  if (!table.contains(key)) return std::nullopt;
+  return table.get_integer(key, {0, kMaxRate}) * kMegabyte;
+}
+
 std::vector<std::string_view> list_node_keys(Role role) {
-  if (role == Role::kPlayer) return {"host", "cluster_port", "data_directory", "media_directory"};
+  if (role == Role::kPlayer) {
+    return {"host",         "cluster_port",        "data_directory", "media_directory",
+            "verify_media", "verify_mb_per_second"};
+  }
   if (role == Role::kSink) return {"host", "cluster_port", "http_port", "data_directory"};
   return {"host", "cluster_port", "http_port", "osc_port", "data_directory"};
 }
@@ -98,6 +111,8 @@ NodeConfig read_node(const TableReader& nodes, const ClusterConfig& config, Node
   };
   read_directory("data_directory", node.data_directory);
   read_directory("media_directory", node.media_directory);
+  node.verify_media = table.get_boolean("verify_media", true);
+  node.verify_rate = read_rate(table, "verify_mb_per_second");
 
   // Machines may each use the same path, but all loopback addresses are one machine.
   const std::string machine = node.host.starts_with("127.") ? "localhost" : node.host;
@@ -151,14 +166,14 @@ std::vector<Surface> read_surfaces(const TableReader& root) {
 
 void read_settings(const TableReader& root, ClusterConfig& config) {
   config.cluster_id = root.get_name("cluster_id");
-  const auto frame_rate = parse_frame_rate(root.get_number_text("frame_rate"));
-  if (!frame_rate) root.reject_key("frame_rate", "is invalid: " + frame_rate.error().message);
-  config.rig.frame_rate = *frame_rate;
+  config.rig.frame_rate = root.get_frame_rate("frame_rate");
   config.rig.lead_frames = root.get_integer("lead_frames", {kMinLeadFrames, kMaxLeadFrames},
-                                            get_default_lead_frames(*frame_rate));
-  config.decode_us =
-      root.get_integer("decode_us", {0, get_max_decode_us(*frame_rate)}, kDefaultDecodeUs);
+                                            get_default_lead_frames(config.rig.frame_rate));
+  config.decode_us = root.get_integer("decode_us", {0, get_max_decode_us(config.rig.frame_rate)},
+                                      kDefaultDecodeUs);
   config.split_player_cores = root.get_boolean("split_player_cores", false);
+  config.verify_rate = read_rate(root, "verify_mb_per_second").value_or(config.verify_rate);
+  config.repair_rate = read_rate(root, "repair_mb_per_second").value_or(config.repair_rate);
 }
 
 std::string format_node(const NodeConfig& node) {
@@ -203,7 +218,8 @@ Result<ClusterConfig> read_cluster_file(const std::filesystem::path& directory) 
   ClusterConfig config{.directory = directory};
   const auto read_root = [&](const TableReader& root) {
     root.reject_unknown_keys({"version", "cluster_id", "frame_rate", "lead_frames", "decode_us",
-                              "split_player_cores", "surfaces", "nodes"});
+                              "split_player_cores", "verify_mb_per_second", "repair_mb_per_second",
+                              "surfaces", "nodes"});
     read_settings(root, config);
     config.rig.surfaces = read_surfaces(root);
     read_nodes(root, config);
@@ -216,7 +232,8 @@ Result<ClusterConfig> read_cluster_file(const std::filesystem::path& directory) 
 void write_cluster_file(const ClusterConfig& config) {
   std::string text = fmt::format(kSettingsTemplate, kFormatVersion, config.cluster_id,
                                  format_frame_rate(config.rig.frame_rate), config.rig.lead_frames,
-                                 config.decode_us, config.split_player_cores);
+                                 config.decode_us, config.split_player_cores,
+                                 config.verify_rate / kMegabyte, config.repair_rate / kMegabyte);
   text +=
       "\n# The cue log refers to surfaces by their order here. An optional surface leaves\n"
       "# service by itself while it is dark; any other blocks the cues that address it.";

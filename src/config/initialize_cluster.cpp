@@ -14,7 +14,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uint64_t kMaxMediaBytes = 4'000'000'000'000;
 constexpr std::size_t kClusterIdBytes = 8;
 
 template <std::integral Integer>
@@ -85,8 +84,8 @@ ClusterConfig make_local_config(const fs::path& directory, const InitOptions& op
 void write_media(const ClusterConfig& config) {
   const auto players = config.rig.list_nodes(Role::kPlayer);
   const fs::path source = config.directory / config.get_node(players.front()).media_directory;
-  write_manifest_file(config.directory,
-                      write_sample_media(config.rig.assets, config.get_chunk_table_path(), source));
+  write_manifest_file(config.directory, write_sample_media(config.rig.assets, config.rig.frame_rate,
+                                                           config.get_chunk_table_path(), source));
   for (const NodeId player : std::span(players).subspan(1)) {
     const fs::path target = config.directory / config.get_node(player).media_directory;
     fs::create_directories(target);
@@ -146,7 +145,8 @@ Result<> create_cluster(const fs::path& directory, const InitOptions& options) {
     return make_error("another process is initializing {}", directory.string());
   }
   const ClusterConfig config = make_local_config(directory, options);
-  const std::uint64_t media_bytes = options.asset_count * get_asset_bytes(config.rig.assets[0]);
+  const std::uint64_t media_bytes =
+      options.asset_count * config.rig.assets[0].frame_count * kMediaFrameBytes;
   if (const auto available = fs::space(directory).available; media_bytes > available) {
     return make_error("the sample media needs {} bytes, but {} has {} free", media_bytes,
                       directory.string(), available);

@@ -1,6 +1,8 @@
 #include "config/manifest_file.h"
 
+#include <iomanip>
 #include <set>
+#include <sstream>
 #include <utility>
 
 #include "config/table_reader.h"
@@ -11,21 +13,43 @@ namespace cuelock {
 namespace {
 
 constexpr std::string_view kFileName = "manifest.toml";
-constexpr std::int64_t kFormatVersion = 1;
+constexpr std::int64_t kFormatVersion = 2;
 
-std::vector<Asset> read_assets(const TableReader& root) {
-  std::vector<Asset> assets;
+MediaAsset read_asset(const TableReader& table) {
+  table.reject_unknown_keys(
+      {"name", "frame_count", "size", "source_frame_count", "source_frame_rate"});
+  MediaAsset asset{
+      {table.get_string("name"), table.get_integer("frame_count", {0, kMaxFrameCount})}};
+  if (const auto result = validate_asset_name(asset.name); !result) {
+    table.reject_key("name", result.error().message);
+  }
+  if (asset.frame_count == 0) return asset;
+  asset.size = table.get_integer("size", {1, kMaxMediaBytes});
+  asset.source_frame_count = table.get_integer("source_frame_count", {1, kMaxFrameCount});
+  asset.source_frame_rate = table.get_frame_rate("source_frame_rate");
+  return asset;
+}
+
+std::vector<MediaAsset> read_assets(const TableReader& root) {
+  std::vector<MediaAsset> assets;
   std::set<std::string> names;
   for (const TableReader& table : root.get_tables("assets", kMaxAssetCount)) {
-    table.reject_unknown_keys({"name", "frame_count", "size"});
-    Asset asset{table.get_name("name"), table.get_integer("frame_count", {1, kMaxFrameCount})};
-    if (!names.insert(asset.name).second) table.reject_key("name", "is a duplicate");
-    if (std::cmp_not_equal(table.get_integer("size", {0, INT64_MAX}), get_asset_bytes(asset))) {
-      table.reject_key("size", fmt::format("must be {} times frame_count", kMediaFrameBytes));
-    }
-    assets.push_back(std::move(asset));
+    assets.push_back(read_asset(table));
+    if (!names.insert(assets.back().name).second) table.reject_key("name", "is a duplicate");
   }
   return assets;
+}
+
+std::string format_asset(const MediaAsset& asset) {
+  std::ostringstream text;
+  text << "\n[[assets]]\nname = " << std::quoted(asset.name)
+       << "\nframe_count = " << asset.frame_count << "\n";
+  if (asset.frame_count > 0) {
+    text << fmt::format("size = {}\nsource_frame_count = {}\nsource_frame_rate = \"{}\"\n",
+                        asset.size, asset.source_frame_count,
+                        format_frame_rate(asset.source_frame_rate));
+  }
+  return text.str();
 }
 
 }  // namespace
@@ -33,10 +57,11 @@ std::vector<Asset> read_assets(const TableReader& root) {
 Result<Manifest> read_manifest_file(const std::filesystem::path& directory) {
   Manifest manifest;
   const auto read_root = [&](const TableReader& root) {
-    root.reject_unknown_keys({"version", "media_version", "chunk_table_hash", "assets"});
-    manifest.assets = read_assets(root);
-    manifest.chunk_table_hash = root.get_string("chunk_table_hash");
-    if (root.get_string("media_version") != manifest.compute_version()) {
+    root.reject_unknown_keys(
+        {"version", "media_version", "chunk_table_hash", "frame_rate", "assets"});
+    manifest = {read_assets(root), root.get_string("chunk_table_hash"),
+                root.get_frame_rate("frame_rate")};
+    if (root.get_string("media_version") != format_media_version(manifest.compute_version())) {
       root.reject_key("media_version", "does not match this file, which was edited or is corrupt");
     }
   };
@@ -48,12 +73,10 @@ Result<Manifest> read_manifest_file(const std::filesystem::path& directory) {
 void write_manifest_file(const std::filesystem::path& directory, const Manifest& manifest) {
   std::string text = fmt::format(
       "# Generated with the media. Do not edit.\n"
-      "version = {}\nmedia_version = \"{}\"\nchunk_table_hash = \"{}\"\n",
-      kFormatVersion, manifest.compute_version(), manifest.chunk_table_hash);
-  for (const Asset& asset : manifest.assets) {
-    text += fmt::format("\n[[assets]]\nname = \"{}\"\nframe_count = {}\nsize = {}\n", asset.name,
-                        asset.frame_count, get_asset_bytes(asset));
-  }
+      "version = {}\nmedia_version = \"{}\"\nchunk_table_hash = \"{}\"\nframe_rate = \"{}\"\n",
+      kFormatVersion, format_media_version(manifest.compute_version()), manifest.chunk_table_hash,
+      format_frame_rate(manifest.frame_rate));
+  for (const MediaAsset& asset : manifest.assets) text += format_asset(asset);
   write_file(directory / kFileName, text);
 }
 

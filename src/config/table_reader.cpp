@@ -91,9 +91,11 @@ std::string TableReader::get_name(std::string_view key) const {
   return name;
 }
 
-std::string TableReader::get_number_text(std::string_view key) const {
+FrameRate TableReader::get_frame_rate(std::string_view key) const {
   const std::optional<double> number = (*table_)[key].value<double>();
-  return number ? fmt::format("{}", *number) : get_string(key);
+  const auto rate = parse_frame_rate(number ? fmt::format("{}", *number) : get_string(key));
+  if (!rate) reject_key(key, "is invalid: " + rate.error().message);
+  return *rate;
 }
 
 TableReader TableReader::get_table(std::string_view key) const {

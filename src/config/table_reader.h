@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/frame_rate.h"
 #include "base/result.h"
 
 namespace cuelock {
@@ -40,8 +41,8 @@ class TableReader {
                                        const std::optional<std::string>& fallback = {}) const;
   /// A string that needs no quoting as a file name, a TOML key, a URL segment or a CSV field.
   [[nodiscard]] std::string get_name(std::string_view key) const;
-  /// A string, or a number converted to one.
-  [[nodiscard]] std::string get_number_text(std::string_view key) const;
+  /// A string or a number.
+  [[nodiscard]] FrameRate get_frame_rate(std::string_view key) const;
   [[nodiscard]] TableReader get_table(std::string_view key) const;
   /// An array of 1 to `max_count` tables.
   [[nodiscard]] std::vector<TableReader> get_tables(std::string_view key,

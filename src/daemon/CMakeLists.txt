@@ -1,2 +1,2 @@
 cuelock_add_component(daemon DEPENDS
-  cuelock_control cuelock_media cuelock_player cuelock_runtime cuelock_sink cuelock_voter)
+  cuelock_control cuelock_player cuelock_runtime cuelock_sink cuelock_transfer cuelock_voter)

@@ -12,9 +12,8 @@
 
 #include "control/http_server.h"
 #include "daemon/event_loop.h"
-#include "media/media_cache.h"
-#include "media/simulated_renderer.h"
-#include "player/player.h"
+#include "daemon/player_host.h"
+#include "daemon/sync_monitor.h"
 #include "runtime/file_disk.h"
 #include "runtime/frame_log_writer.h"
 #include "runtime/scheduling.h"
@@ -27,23 +26,6 @@ namespace cuelock {
 namespace {
 
 constexpr std::size_t kLogQueueLength = 256;
-
-/// Accounts for decoding separately, so that the rest of a player's CPU time can be reported.
-class MeasuredRenderer final : public Renderer {
- public:
-  MeasuredRenderer(Duration decode_time, Duration& cpu_time)
-      : renderer_(decode_time), cpu_time_(cpu_time) {}
-
-  void render_frame(std::span<const std::string_view> layers) override {
-    const auto start = read_thread_cpu_time();
-    renderer_.render_frame(layers);
-    cpu_time_ += read_thread_cpu_time() - start;
-  }
-
- private:
-  SimulatedRenderer renderer_;
-  Duration& cpu_time_;
-};
 
 /// A blocked standard error loses log lines and never delays the protocol thread.
 void start_logger(const std::string& node_name) {
@@ -97,12 +79,15 @@ void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& l
   auto disk = open_disk(node, loop);
   Voter voter(loop.get_context(), disk);
   auto server = start_http_server(config, node, loop);
+  SyncMonitor sync_monitor(config.get_budget_path(), disk);
   loop.run_steps(voter, [&] {
     auto input = server.take_input();
     for (auto& [id, request, arrival] : input.attempts)
       voter.submit_request(id, std::move(request), arrival);
     if (input.recovery_requested) voter.force_recovery();
+    sync_monitor.observe_disk();
     voter.poll();
+    sync_monitor.observe_disk();
     if (voter.has_failed()) throw std::runtime_error(disk.get_failure_message());
     server.deliver_replies(voter.take_replies());
     if (input.status_requested) server.deliver_status(voter.get_status());
@@ -118,21 +103,6 @@ void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& lo
     sink.poll();
     if (server.take_input().status_requested) server.deliver_status(sink.get_status());
   });
-}
-
-Result<> run_player(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop,
-                    Duration& decode_cpu_time) {
-  auto reader =
-      ChunkReader::open_media(config.manifest, config.get_chunk_table_path(), node.media_directory);
-  if (!reader) return tl::unexpected(reader.error());
-  MediaCache media(*std::move(reader), loop.make_waker());
-  MeasuredRenderer renderer(std::chrono::microseconds(config.decode_us), decode_cpu_time);
-  Player player(loop.get_context(), media, renderer);
-  loop.run_steps(player, [&] {
-    media.begin_poll(loop.get_context().now);
-    player.poll();
-  });
-  return {};
 }
 
 }  // namespace
@@ -160,7 +130,7 @@ Result<> run_node(const ClusterConfig& config, NodeId id) {
     run_voter(config, node, loop);
   } else if (node.role == Role::kSink) {
     run_sink(config, node, loop);
-  } else if (auto result = run_player(config, node, loop, decode_cpu_time); !result) {
+  } else if (auto result = run_player(config, id, addresses, loop, decode_cpu_time); !result) {
     return result;
   }
   log_resource_usage(start_time, decode_cpu_time);

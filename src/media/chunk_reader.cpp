@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/uio.h>
 
+#include <algorithm>
+
 #include "system/files.h"
 #include "system/system_call.h"
 
@@ -22,43 +24,50 @@ std::size_t read_cached_at(const FileDescriptor& file, std::uint64_t offset,
 Result<std::unique_ptr<ChunkReader>> ChunkReader::open_media(
     const Manifest& manifest, const std::filesystem::path& chunk_table_path,
     const std::filesystem::path& media_directory) {
-  try {
-    auto chunk_table = open_file(chunk_table_path, O_RDONLY);
-    if (const std::string hash = hash_file(chunk_table); hash != manifest.chunk_table_hash) {
-      return make_error("{} has the hash {}, but the manifest's chunk_table_hash is {}",
-                        chunk_table_path.string(), hash, manifest.chunk_table_hash);
-    }
+  return ChunkTable::open_table(manifest, chunk_table_path).map([&](ChunkTable&& table) {
     return std::unique_ptr<ChunkReader>(
-        new ChunkReader(manifest.assets, std::move(chunk_table), media_directory));
-  } catch (const std::system_error& error) {
-    return make_error("cannot read {}: {}", chunk_table_path.string(), error.code().message());
-  }
+        new ChunkReader(manifest, std::move(table), media_directory));
+  });
 }
 
-ChunkReader::ChunkReader(std::vector<Asset> assets, FileDescriptor chunk_table,
-                         std::filesystem::path media_directory)
-    : assets_(std::move(assets)),
-      chunk_table_(std::move(chunk_table)),
-      media_directory_(std::move(media_directory)) {
-  std::uint64_t table_index = 0;
-  for (AssetId asset; asset.value < assets_.size(); ++asset) {
-    first_table_indexes_.push_back(table_index);
-    table_index += count_chunks(get_asset(asset));
-    if (asset.value < kMaxOpenFileCount) open_asset(asset);
-  }
+ChunkReader::ChunkReader(Manifest manifest, ChunkTable table, std::filesystem::path media_directory)
+    : version_(manifest.compute_version()),
+      manifest_(std::move(manifest)),
+      table_(std::move(table)),
+      media_directory_(std::move(media_directory)) {}
+
+void ChunkReader::open_files() {
+  const std::size_t file_count = std::min(manifest_.assets.size(), kMaxOpenFileCount);
+  for (AssetId asset; asset.value < file_count; ++asset) open_asset(asset);
+}
+
+void ChunkReader::close_files() {
+  decltype(open_files_) replaced;  // Closed after the mutex is released.
+  const std::scoped_lock lock(mutex_);
+  open_files_.swap(replaced);
+}
+
+bool ChunkReader::has_all_files() const {
+  return std::ranges::all_of(manifest_.assets, [&](const MediaAsset& asset) {
+    std::error_code error;
+    const auto size = std::filesystem::file_size(get_asset_path(media_directory_, asset), error);
+    return (error ? 0 : size) >= asset.size;
+  });
+}
+
+ChunkMask ChunkReader::check_extent(const Extent& extent, ExtentBuffer& buffer) const {
+  return table_.find_damage(extent, buffer.read_extent(get_path(extent.first.asset), extent));
 }
 
 Result<> ChunkReader::read_chunk(ChunkId chunk, ChunkBuffer& buffer) {
   const auto describe_failure = [&](const std::string& cause) {
-    return make_error("{}, chunk {}: {}",
-                      get_asset_path(media_directory_, get_asset(chunk.asset)).string(),
-                      chunk.index, cause);
+    return make_error("{}, chunk {}: {}", get_path(chunk.asset).string(), chunk.index, cause);
   };
   const auto file = open_asset(chunk.asset);
   if (!file) return describe_failure(describe_errno());
   try {
     if (read_and_verify(*file, chunk, buffer, read_at)) return {};
-    return describe_failure("the content does not match the manifest");
+    return describe_failure(table_.describe_damage(chunk));
   } catch (const std::system_error& error) {
     return describe_failure(error.what());
   }
@@ -70,7 +79,7 @@ bool ChunkReader::try_read_chunk(ChunkId chunk, ChunkBuffer& buffer) const {
 }
 
 std::shared_ptr<const ChunkReader::OpenFile> ChunkReader::open_asset(AssetId asset) {
-  const auto path = get_asset_path(media_directory_, get_asset(asset));
+  const auto path = get_path(asset);
   FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!descriptor.is_open()) return nullptr;
   // An access-time update may wait for the journal. Only the file's owner may set this flag.
@@ -84,19 +93,19 @@ std::shared_ptr<const ChunkReader::OpenFile> ChunkReader::open_asset(AssetId ass
 }
 
 std::shared_ptr<const ChunkReader::OpenFile> ChunkReader::find_open_asset(AssetId asset) const {
-  const std::scoped_lock lock(mutex_);
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) return nullptr;
   const auto& file = open_files_[asset.value % kMaxOpenFileCount];
   return file && file->asset == asset ? file : nullptr;
 }
 
 bool ChunkReader::read_and_verify(const OpenFile& file, ChunkId chunk, ChunkBuffer& buffer,
-                                  ReadFunction read_bytes) const {
-  const auto bytes = std::span(buffer).first(get_chunk_bytes(get_asset(chunk.asset), chunk.index));
-  const auto digest_offset = kChunkTableHeader.size() + (get_table_index(chunk) * sizeof(Digest));
-  Digest expected{};
-  return read_bytes(file.descriptor, chunk.index * kChunkBytes, bytes) == bytes.size() &&
-         read_bytes(chunk_table_, digest_offset, expected) == expected.size() &&
-         compute_digest({bytes.data(), bytes.size()}) == expected;
+                                  ChunkTable::ReadFunction read_bytes) const {
+  const Extent extent = get_layout().make_extent(chunk, 1);
+  const std::size_t byte_count =
+      read_bytes(file.descriptor, extent.get_offset(), std::span(buffer).first(extent.size));
+  std::ranges::fill(std::span(buffer).subspan(extent.size), '\0');
+  return table_.find_damage(extent, {buffer.data(), byte_count}, read_bytes).none();
 }
 
 }  // namespace cuelock

@@ -8,16 +8,11 @@
 #include <vector>
 
 #include "base/result.h"
-#include "media/manifest.h"
+#include "media/chunk_table.h"
 
 namespace cuelock {
 
-struct ChunkId {
-  AssetId asset;
-  /// The index within the asset.
-  std::uint64_t index = 0;
-};
-
+/// A short chunk is padded with zeros.
 using ChunkBuffer = std::array<char, kChunkBytes>;
 
 /// Reads chunks from one media directory and verifies them against the manifest. Thread-safe.
@@ -33,37 +28,46 @@ class ChunkReader {
   /// Never waits for the disk. Returns false unless the chunk is in the page cache and is valid.
   [[nodiscard]] bool try_read_chunk(ChunkId chunk, ChunkBuffer& buffer) const;
 
-  /// The index of `chunk` in the chunk table.
-  [[nodiscard]] std::uint64_t get_table_index(ChunkId chunk) const {
-    return first_table_indexes_[chunk.asset.value] + chunk.index;
+  /// Reads `extent` into `buffer`, bypassing the page cache, and returns its damaged chunks. It
+  /// takes no lock.
+  [[nodiscard]] ChunkMask check_extent(const Extent& extent, ExtentBuffer& buffer) const;
+  /// Whether every file exists and is long enough. May block.
+  [[nodiscard]] bool has_all_files() const;
+
+  /// Opens files ahead of their use, which `try_read_chunk` needs. May block.
+  void open_files();
+  void close_files();
+
+  [[nodiscard]] MediaVersion get_version() const { return version_; }
+  [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
+  [[nodiscard]] const ChunkTable& get_table() const { return table_; }
+  [[nodiscard]] const ChunkLayout& get_layout() const { return table_.get_layout(); }
+  [[nodiscard]] std::filesystem::path get_path(AssetId asset) const {
+    return get_asset_path(media_directory_, manifest_.assets.at(asset.value));
   }
-  [[nodiscard]] const Asset& get_asset(AssetId asset) const { return assets_.at(asset.value); }
 
  private:
   static constexpr std::size_t kMaxOpenFileCount = 256;
-
-  using ReadFunction = std::size_t (*)(const FileDescriptor&, std::uint64_t, std::span<char>);
 
   struct OpenFile {
     AssetId asset;
     FileDescriptor descriptor;
   };
 
-  ChunkReader(std::vector<Asset> assets, FileDescriptor chunk_table,
-              std::filesystem::path media_directory);
+  ChunkReader(Manifest manifest, ChunkTable table, std::filesystem::path media_directory);
 
   /// Returns null if the file cannot be opened, with the cause in `errno`.
   std::shared_ptr<const OpenFile> open_asset(AssetId asset);
   [[nodiscard]] std::shared_ptr<const OpenFile> find_open_asset(AssetId asset) const;
   [[nodiscard]] bool read_and_verify(const OpenFile& file, ChunkId chunk, ChunkBuffer& buffer,
-                                     ReadFunction read_bytes) const;
+                                     ChunkTable::ReadFunction read_bytes) const;
 
-  const std::vector<Asset> assets_;
-  const FileDescriptor chunk_table_;
+  const MediaVersion version_;
+  const Manifest manifest_;
+  const ChunkTable table_;
   const std::filesystem::path media_directory_;
-  std::vector<std::uint64_t> first_table_indexes_;
 
-  /// Never held during a system call.
+  /// Never held during a system call, and never waited for by `try_read_chunk`.
   mutable std::mutex mutex_;
   /// Direct-mapped by asset. Files stay open because open(2) may wait for the disk.
   std::array<std::shared_ptr<const OpenFile>, kMaxOpenFileCount> open_files_;

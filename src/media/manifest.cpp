@@ -1,6 +1,6 @@
 #include "media/manifest.h"
 
-#define XXH_STATIC_LINKING_ONLY  // Declares XXH3_state_t.
+#include <fmt/format.h>
 #include <xxhash.h>
 #ifdef __x86_64__
 #include <xxh_x86dispatch.h>
@@ -8,22 +8,40 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/locale/encoding_utf.hpp>
 
-#include "system/files.h"
+#include "base/invariant.h"
 
 namespace cuelock {
-namespace {
 
-std::string format_hash(XXH128_hash_t hash) {
-  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+MediaVersion Manifest::compute_version() const {
+  std::string text = fmt::format("{} {}\n", chunk_table_hash, format_frame_rate(frame_rate));
+  for (const MediaAsset& asset : assets) {
+    text += fmt::format("{} {} {} {} {}\n", asset.name, asset.frame_count, asset.size,
+                        asset.source_frame_count, format_frame_rate(asset.source_frame_rate));
+  }
+  return MediaVersion(XXH3_128bits(text.data(), text.size()).high64);
 }
 
-}  // namespace
+std::uint64_t Manifest::count_bytes() const {
+  std::uint64_t total = 0;
+  for (const MediaAsset& asset : assets) total += asset.size;
+  return total;
+}
 
-std::string Manifest::compute_version() const {
-  std::string text = chunk_table_hash + "\n";
-  for (const Asset& asset : assets) text += fmt::format("{} {}\n", asset.name, asset.frame_count);
-  return format_hash(XXH3_128bits(text.data(), text.size()));
+FrameLocation Manifest::locate_frame(MediaPosition position) const {
+  using Wide = __int128_t;
+  const MediaAsset& asset = assets.at(position.asset.value);
+  CUELOCK_INVARIANT(position.frame >= 0 && position.frame < asset.frame_count);
+  const FrameRate source_rate = asset.source_frame_rate;
+  const Wide source_frame =
+      std::min<Wide>(Wide{position.frame} * source_rate.numerator * frame_rate.denominator /
+                         (Wide{source_rate.denominator} * frame_rate.numerator),
+                     asset.source_frame_count - 1);
+  const std::uint64_t block_count = (asset.size + kMediaFrameBytes - 1) / kMediaFrameBytes;
+  const auto block =
+      static_cast<std::uint64_t>(source_frame * block_count / asset.source_frame_count);
+  return {{position.asset, block / kFramesPerChunk}, block % kFramesPerChunk * kMediaFrameBytes};
 }
 
 Digest compute_digest(std::string_view bytes) {
@@ -32,28 +50,24 @@ Digest compute_digest(std::string_view bytes) {
   return std::bit_cast<Digest>(canonical);
 }
 
-std::string hash_file(const FileDescriptor& file) {
-  XXH3_state_t state{};
-  XXH3_128bits_reset(&state);
-  std::string buffer(kChunkBytes, '\0');
-  std::uint64_t offset = 0;
-  while (const std::size_t byte_count = read_at(file, offset, buffer)) {
-    XXH3_128bits_update(&state, buffer.data(), byte_count);
-    offset += byte_count;
+std::string format_digest(const Digest& digest) {
+  const auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof(Digest)>>(digest);
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
+}
+
+Result<> validate_asset_name(const std::string& name) {
+  if (name.empty() || name.size() > kMaxAssetNameBytes) {
+    return make_error("has {} bytes; it must have 1 to {}", name.size(), kMaxAssetNameBytes);
   }
-  return format_hash(XXH3_128bits_digest(&state));
-}
-
-std::uint64_t get_asset_bytes(const Asset& asset) {
-  return asset.frame_count * kMediaFrameBytes;
-}
-
-std::uint64_t count_chunks(const Asset& asset) {
-  return (get_asset_bytes(asset) + kChunkBytes - 1) / kChunkBytes;
-}
-
-std::size_t get_chunk_bytes(const Asset& asset, std::uint64_t chunk_index) {
-  return std::min(kChunkBytes, get_asset_bytes(asset) - (chunk_index * kChunkBytes));
+  // The conversion drops invalid sequences.
+  if (boost::locale::conv::utf_to_utf<char>(name) != name) return make_error("is not UTF-8");
+  if (std::ranges::any_of(name, [](unsigned char byte) { return std::iscntrl(byte) != 0; })) {
+    return make_error("contains a control character");
+  }
+  if (name.starts_with('/') || ("/" + name).find("/.") != std::string::npos) {
+    return make_error("must be a relative path in which no component starts with a dot");
+  }
+  return {};
 }
 
 std::filesystem::path get_asset_path(const std::filesystem::path& media_directory,

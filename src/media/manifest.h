@@ -1,6 +1,6 @@
 #pragma once
 
-// One version of the show's media; docs/configuration.md has the file formats.
+// One version of the show's media; docs/media.md has the file formats.
 
 #include <array>
 #include <cstdint>
@@ -9,8 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "model/devices.h"
 #include "model/rig.h"
-#include "system/file_descriptor.h"
 
 namespace cuelock {
 
@@ -19,32 +19,52 @@ inline constexpr std::size_t kMediaFrameBytes = 4096;
 inline constexpr std::size_t kChunkBytes = 16384;
 inline constexpr std::size_t kFramesPerChunk = kChunkBytes / kMediaFrameBytes;
 inline constexpr std::size_t kMaxAssetCount = 10'000;
-
-/// The chunk table is this header followed by the digest of every chunk of every asset, in order.
-/// It stays on disk: it has 1 GB for 1 TB of media.
-inline constexpr std::string_view kChunkTableHeader = "cuelock-chunks-1";
-inline constexpr std::string_view kChunkTableFileName = "manifest.chunks";
+inline constexpr std::size_t kMaxAssetNameBytes = 240;
+inline constexpr std::uint64_t kMaxMediaBytes = 4'000'000'000'000;
 
 /// XXH3-128 in its canonical, big-endian form.
 using Digest = std::array<char, 16>;
 
+struct ChunkId {
+  AssetId asset;
+  /// The index within the asset.
+  std::uint64_t index = 0;
+};
+
+/// The kMediaFrameBytes that stand for a media position.
+struct FrameLocation {
+  ChunkId chunk;
+  /// In bytes, from the start of the chunk.
+  std::size_t offset = 0;
+};
+
+/// An asset and its file. A removed asset has no file, and its size and frame counts are 0.
+struct MediaAsset : Asset {
+  std::uint64_t size = 0;
+  std::int64_t source_frame_count = 0;
+  FrameRate source_frame_rate;
+};
+
 struct Manifest {
   /// Indexed by AssetId.
-  std::vector<Asset> assets;
-  /// The hexadecimal digest of the chunk table.
+  std::vector<MediaAsset> assets;
+  /// The hexadecimal digest of the chunk table's segment digests.
   std::string chunk_table_hash;
+  /// The show's frame rate, which is the unit of Asset::frame_count.
+  FrameRate frame_rate;
 
-  /// The hexadecimal digest of this manifest, which covers every byte of the media.
-  [[nodiscard]] std::string compute_version() const;
+  [[nodiscard]] MediaVersion compute_version() const;
+  [[nodiscard]] std::vector<Asset> list_assets() const { return {assets.begin(), assets.end()}; }
+  [[nodiscard]] std::uint64_t count_bytes() const;
+  /// Requires a frame of the asset. Ignores `position.version`.
+  [[nodiscard]] FrameLocation locate_frame(MediaPosition position) const;
 };
 
 [[nodiscard]] Digest compute_digest(std::string_view bytes);
-/// The hexadecimal digest of a whole file, in constant memory. Throws std::system_error.
-[[nodiscard]] std::string hash_file(const FileDescriptor& file);
+[[nodiscard]] std::string format_digest(const Digest& digest);
 
-[[nodiscard]] std::uint64_t get_asset_bytes(const Asset& asset);
-[[nodiscard]] std::uint64_t count_chunks(const Asset& asset);
-[[nodiscard]] std::size_t get_chunk_bytes(const Asset& asset, std::uint64_t chunk_index);
+/// An asset name is a relative UTF-8 path without control characters or hidden components.
+[[nodiscard]] Result<> validate_asset_name(const std::string& name);
 [[nodiscard]] std::filesystem::path get_asset_path(const std::filesystem::path& media_directory,
                                                    const Asset& asset);
 

@@ -2,16 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/invariant.h"
+#include "media/background.h"
+#include "system/clock.h"
 
 namespace cuelock {
 
-MediaCache::MediaCache(std::unique_ptr<ChunkReader> reader, std::function<void()> on_loaded,
-                       std::size_t capacity)
-    : reader_(std::move(reader)),
-      on_loaded_(std::move(on_loaded)),
+MediaCache::MediaCache(MediaLibrary& library, Callbacks callbacks, std::size_t capacity)
+    : library_(library),
+      callbacks_(std::move(callbacks)),
       slots_(capacity),
       table_indexes_(capacity, UINT32_MAX) {
+  repairer_.post_task([] { enter_background("media-urgent", BackgroundPriority::kLow); });
   // Zeroing the buffers takes their page faults now instead of during a cue.
   for (Slot& slot : slots_) {
     slot.bytes = std::make_unique<ChunkBuffer>();
@@ -26,24 +27,34 @@ void MediaCache::begin_poll(LocalTime now) {
 }
 
 std::optional<std::string_view> MediaCache::request_frame(MediaPosition position) {
-  CUELOCK_INVARIANT(position.frame >= 0 &&
-                    position.frame < reader_->get_asset(position.asset).frame_count);
-  const ChunkId chunk{position.asset, position.frame / kFramesPerChunk};
-  Slot* const slot = find_or_allocate_slot(chunk);
+  ChunkReader* const reader = library_.find_reader(position.version);
+  if (reader == nullptr) {
+    library_.request_version(position.version);
+    return std::nullopt;
+  }
+  const Manifest& manifest = reader->get_manifest();
+  if (position.asset.value >= manifest.assets.size() ||
+      position.frame >= manifest.assets[position.asset.value].frame_count) {
+    return std::nullopt;
+  }
+  const auto [chunk, offset] = manifest.locate_frame(position);
+  Slot* const slot = find_or_allocate_slot(*reader, chunk);
   if (slot == nullptr) return std::nullopt;
   slot->last_poll = poll_number_;
   if (slot->state == State::kEmpty || (slot->state == State::kFailed && now_ >= slot->retry_time)) {
-    start_load(chunk, *slot);
+    start_load(*reader, chunk, *slot);
   }
   if (slot->state != State::kValid) return std::nullopt;
-  const std::size_t offset = position.frame % kFramesPerChunk * kMediaFrameBytes;
   return std::string_view(&(*slot->bytes)[offset], kMediaFrameBytes);
 }
 
-MediaCache::Slot* MediaCache::find_or_allocate_slot(ChunkId chunk) {
-  const std::uint64_t table_index = reader_->get_table_index(chunk);
-  const auto match = std::ranges::find(table_indexes_, table_index);
-  if (match != table_indexes_.end()) return &slots_[match - table_indexes_.begin()];
+MediaCache::Slot* MediaCache::find_or_allocate_slot(const ChunkReader& reader, ChunkId chunk) {
+  const std::uint64_t table_index = reader.get_layout().get_table_index(chunk);
+  for (std::size_t index = 0; index < table_indexes_.size(); ++index) {
+    if (table_indexes_[index] == table_index && slots_[index].version == reader.get_version()) {
+      return &slots_[index];
+    }
+  }
 
   Slot* oldest = nullptr;
   for (Slot& slot : slots_) {
@@ -51,32 +62,53 @@ MediaCache::Slot* MediaCache::find_or_allocate_slot(ChunkId chunk) {
     if (slot.last_poll < limit && slot.state != State::kLoading) oldest = &slot;
   }
   if (oldest == nullptr) return nullptr;
+  oldest->version = reader.get_version();
   oldest->state = State::kEmpty;
   table_indexes_[oldest - slots_.data()] = table_index;
   return oldest;
 }
 
-void MediaCache::start_load(ChunkId chunk, Slot& slot) {
-  if (++inline_load_count_ <= kMaxInlineLoadsPerPoll &&
-      reader_->try_read_chunk(chunk, *slot.bytes)) {
+void MediaCache::start_load(ChunkReader& reader, ChunkId chunk, Slot& slot) {
+  if (++inline_load_count_ <= kMaxInlineLoadsPerPoll && reader.try_read_chunk(chunk, *slot.bytes)) {
     slot.state = State::kValid;
     return;
   }
   slot.state = State::kLoading;
   slot.retry_time = now_ + kRetryInterval;
   ++queued_load_count_;
-  loader_.post_task([this, chunk, &slot] { load_in_background(chunk, slot); });
+  loader_.post_task([this, &reader, chunk, &slot] { load_in_background(reader, chunk, slot); });
 }
 
-void MediaCache::load_in_background(ChunkId chunk, Slot& slot) {
-  const Result<> result = reader_->read_chunk(chunk, *slot.bytes);
-  slot.state = result ? State::kValid : State::kFailed;
-  if (result) {
+void MediaCache::load_in_background(ChunkReader& reader, ChunkId chunk, Slot& slot) {
+  const LocalTime start = read_monotonic_clock();
+  if (const Result<> result = reader.read_chunk(chunk, *slot.bytes)) {
+    slot.state = State::kValid;
     has_unannounced_chunk_ = true;
-  } else if (logged_assets_.insert(chunk.asset).second) {
-    spdlog::error("{}; later errors in this file are not logged", result.error().message);
+    callbacks_.report_latency(read_monotonic_clock() - start);
+  } else {
+    if (logged_assets_.emplace(reader.get_version(), chunk.asset).second) {
+      spdlog::error("{}; later errors in this file are not logged", result.error().message);
+    }
+    if (queued_repair_count_ < kMaxQueuedRepairCount) {
+      ++queued_repair_count_;
+      repairer_.post_task(
+          [this, &reader, chunk, &slot] { repair_in_background(reader, chunk, slot); });
+    } else {
+      slot.state = State::kFailed;
+    }
   }
-  if (--queued_load_count_ == 0 && std::exchange(has_unannounced_chunk_, false)) on_loaded_();
+  if (--queued_load_count_ == 0 && std::exchange(has_unannounced_chunk_, false)) {
+    callbacks_.on_loaded();
+  }
+}
+
+void MediaCache::repair_in_background(ChunkReader& reader, ChunkId chunk, Slot& slot) {
+  if (stopping_) return;
+  callbacks_.repair_chunk(reader, chunk);
+  const bool is_valid = reader.read_chunk(chunk, *slot.bytes).has_value();
+  slot.state = is_valid ? State::kValid : State::kFailed;
+  --queued_repair_count_;
+  if (is_valid) callbacks_.on_loaded();
 }
 
 }  // namespace cuelock

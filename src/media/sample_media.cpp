@@ -6,42 +6,54 @@
 #include <bit>
 
 #include "base/invariant.h"
-#include "system/files.h"
+#include "media/chunk_table.h"
 #include "system/system_call.h"
 
 namespace cuelock {
 namespace {
 
-std::string generate_chunk(std::size_t asset_index, std::uint64_t chunk_index, std::size_t size) {
+constexpr std::size_t kWriterCount = 8;
+/// Media up to this size stays in the page cache, where playback would soon put it.
+constexpr std::uint64_t kMaxCachedBytes = 512U << 20U;
+
+void generate_extent(const Extent& extent, std::span<char> bytes) {
   const auto seed = std::bit_cast<std::array<unsigned char, randombytes_SEEDBYTES>>(
-      std::array<std::uint64_t, 4>{asset_index, chunk_index});
-  std::string chunk(size, '\0');
-  randombytes_buf_deterministic(chunk.data(), chunk.size(), seed.data());
-  return chunk;
+      std::array<std::uint64_t, 4>{extent.first.asset.value, extent.first.index});
+  randombytes_buf_deterministic(bytes.data(), bytes.size(), seed.data());
 }
 
 }  // namespace
 
-Manifest write_sample_media(std::vector<Asset> assets,
+Manifest write_sample_media(const std::vector<Asset>& assets, FrameRate frame_rate,
                             const std::filesystem::path& chunk_table_path,
                             const std::filesystem::path& media_directory) {
   CUELOCK_INVARIANT(sodium_init() >= 0);
-  std::filesystem::create_directories(media_directory);
-  std::string chunk_table(kChunkTableHeader);
-  for (std::size_t asset_index = 0; asset_index < assets.size(); ++asset_index) {
-    const Asset& asset = assets[asset_index];
-    const auto file =
-        open_file(get_asset_path(media_directory, asset), O_WRONLY | O_CREAT | O_EXCL);
-    for (std::uint64_t index = 0; index < count_chunks(asset); ++index) {
-      const std::string chunk = generate_chunk(asset_index, index, get_chunk_bytes(asset, index));
-      write_at(file, index * kChunkBytes, chunk);
-      const Digest digest = compute_digest(chunk);
-      chunk_table.append(digest.data(), digest.size());
-    }
-    check_system_call(::fdatasync(file.get()), "fdatasync");
+  const auto open_asset = [&](const Asset& asset) {
+    return create_media_file(get_asset_path(media_directory, asset));
+  };
+  Manifest manifest{.frame_rate = frame_rate};
+  for (const Asset& asset : assets) {
+    const std::uint64_t size = asset.frame_count * kMediaFrameBytes;
+    manifest.assets.push_back({asset, size, asset.frame_count, frame_rate});
+    // Writes that extend a file would run one at a time.
+    errno = ::posix_fallocate(open_asset(asset).get(), 0, static_cast<off_t>(size));
+    check_system_call(-errno, "posix_fallocate");
   }
-  write_file(chunk_table_path, chunk_table);
-  return {std::move(assets), hash_file(open_file(chunk_table_path, O_RDONLY))};
+  const bool is_large = manifest.count_bytes() > kMaxCachedBytes;
+  const auto write_extent = [&](const Extent& extent, ExtentBuffer& buffer) {
+    generate_extent(extent, buffer.get_bytes(extent));
+    const std::string_view bytes(buffer.get_bytes(extent).data(), extent.size);
+    const auto file = open_asset(assets[extent.first.asset.value]);
+    if (is_large) bypass_page_cache(file);
+    write_at(file, extent.get_offset(), bytes);
+    return bytes;
+  };
+  manifest.chunk_table_hash =
+      write_chunk_table(manifest, chunk_table_path, kWriterCount, write_extent);
+  for (const Asset& asset : assets) {
+    check_system_call(::fdatasync(open_asset(asset).get()), "fdatasync");
+  }
+  return manifest;
 }
 
 }  // namespace cuelock

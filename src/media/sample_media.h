@@ -9,7 +9,7 @@ namespace cuelock {
 
 /// Writes a file of incompressible bytes for each asset, and the chunk table. The bytes depend only
 /// on the asset's index and the offset. Throws std::system_error.
-[[nodiscard]] Manifest write_sample_media(std::vector<Asset> assets,
+[[nodiscard]] Manifest write_sample_media(const std::vector<Asset>& assets, FrameRate frame_rate,
                                           const std::filesystem::path& chunk_table_path,
                                           const std::filesystem::path& media_directory);
 

@@ -2,9 +2,15 @@
 
 #include <fmt/core.h>
 
+#include <array>
 #include <charconv>
 
 namespace cuelock {
+
+std::string_view get_phase_name(MediaPhase phase) {
+  constexpr std::array kNames{"verifying", "repairing", "verified", "missing"};
+  return kNames.at(static_cast<std::size_t>(phase));
+}
 
 std::string format_media_version(MediaVersion version) {
   return fmt::format("{:016x}", version.value);

@@ -39,6 +39,8 @@ struct MediaStatus {
   bool operator==(const MediaStatus&) const = default;
 };
 
+/// "verifying", "repairing", "verified" or "missing".
+[[nodiscard]] std::string_view get_phase_name(MediaPhase phase);
 /// 16 hexadecimal digits.
 [[nodiscard]] std::string format_media_version(MediaVersion version);
 [[nodiscard]] std::optional<MediaVersion> parse_media_version(std::string_view text);

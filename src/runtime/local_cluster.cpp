@@ -134,6 +134,7 @@ void LocalCluster::remove_markers() const {
   for (const NodeConfig& node : config_.nodes) {
     if (!node.marker_path.empty()) std::filesystem::remove(node.marker_path);
   }
+  std::filesystem::remove(config_.get_budget_path());
 }
 
 }  // namespace cuelock

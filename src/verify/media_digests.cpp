@@ -7,24 +7,19 @@
 namespace cuelock::verify {
 
 MediaDigests::MediaDigests(const ClusterConfig& config)
-    : config_(config), players_(config.rig.list_nodes(Role::kPlayer)) {
-  std::uint64_t chunk_count = 0;
-  for (const Asset& asset : config.rig.assets) {
-    first_table_indexes_.push_back(chunk_count);
-    chunk_count += count_chunks(asset);
-  }
-  cache_.resize(std::min(std::bit_ceil(chunk_count), kMaxCachedChunkCount));
+    : config_(config), players_(config.rig.list_nodes(Role::kPlayer)), layout_(config.manifest) {
+  cache_.resize(std::min(std::bit_ceil(layout_.count_chunks()), kMaxCachedChunkCount));
 }
 
 std::uint64_t MediaDigests::get_digest(MediaPosition position) {
-  const ChunkId chunk{position.asset, position.frame / kFramesPerChunk};
-  const auto table_index = first_table_indexes_[position.asset.value] + chunk.index;
+  const auto [chunk, offset] = config_.manifest.locate_frame(position);
+  const auto table_index = layout_.get_table_index(chunk);
   CachedChunk& cached = cache_[table_index & (cache_.size() - 1)];
   if (cached.table_index != table_index && !error_) {
     cached.table_index = table_index;
     load_chunk(chunk, cached);
   }
-  return cached.digests[position.frame % kFramesPerChunk];
+  return cached.digests[offset / kMediaFrameBytes];
 }
 
 void MediaDigests::load_chunk(ChunkId chunk, CachedChunk& cached) {

@@ -38,8 +38,8 @@ class MediaDigests {
   std::size_t player_index_ = 0;
   std::unique_ptr<ChunkReader> reader_;
   std::unique_ptr<ChunkBuffer> buffer_ = std::make_unique<ChunkBuffer>();
-  std::vector<std::uint64_t> first_table_indexes_;  ///< Indexed by AssetId.
-  std::vector<CachedChunk> cache_;                  ///< Direct-mapped; its size is a power of two.
+  ChunkLayout layout_;
+  std::vector<CachedChunk> cache_;  ///< Direct-mapped; its size is a power of two.
   std::optional<Error> error_;
 };
 

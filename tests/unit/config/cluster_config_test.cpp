@@ -32,7 +32,8 @@ class ClusterConfigTest : public testing::Test {
  protected:
   ClusterConfigTest() {
     write_file(directory / "cluster.toml", kClusterFile);
-    write_manifest_file(directory, {{{"intro", 600}, {"outro", 10}}, "00"});
+    write_manifest_file(directory,
+                        {{{{"intro", 600}, 4096, 600}, {{"outro", 10}, 4096, 10}}, "00"});
     generate_secrets(directory);
   }
 
@@ -134,8 +135,16 @@ TEST_F(ClusterConfigTest, RejectsAnEditedManifest) {
               HasSubstr("manifest.toml:3: media_version does not match"));
   EXPECT_THAT(get_error(load_edited("outro", "intro", "manifest.toml")),
               HasSubstr("assets[1].name is a duplicate"));
-  EXPECT_THAT(get_error(load_edited("count = 600", "count = 601", "manifest.toml")),
-              HasSubstr("assets[0].size must be 4096 times frame_count"));
+  EXPECT_THAT(get_error(load_edited("intro", "../intro", "manifest.toml")),
+              HasSubstr("assets[0].name must be a relative path"));
+}
+
+TEST_F(ClusterConfigTest, ReadsMediaRates) {
+  const auto global = load_edited("version = 1", "version = 1\nverify_mb_per_second = 7");
+  EXPECT_EQ(global.value().verify_rate, 7'000'000);
+  const auto own = load_edited("[nodes.wall-b]", "[nodes.wall-b]\nverify_mb_per_second = 0");
+  EXPECT_EQ(own.value().nodes.at(2).verify_rate, std::nullopt);
+  EXPECT_EQ(own.value().nodes.at(3).verify_rate, 0);
 }
 
 TEST_F(ClusterConfigTest, RejectsInvalidSecrets) {

@@ -15,15 +15,16 @@ MediaPosition get_chunk_start(std::size_t chunk_index) {
 class MediaCacheTest : public MediaFixture {
  protected:
   void create_cache(std::size_t capacity) {
-    cache.emplace(open_reader().value(), [this] { loaded.notify(); }, capacity);
+    library.find_reader({})->open_files();
+    cache.emplace(library,
+                  MediaCache::Callbacks{[this] { loaded.notify(); }, [](Duration) {},
+                                        std::bind_front(&MediaCacheTest::repair_chunk, this)},
+                  capacity);
   }
 
-  /// Creates the cache while kShortAsset is missing, so that its first load needs the loader.
-  void create_cache_without_short_asset(std::size_t capacity) {
-    const std::string bytes = read_file(get_path(kShortAsset)).value();
-    std::filesystem::remove(get_path(kShortAsset));
-    create_cache(capacity);
-    write_file(get_path(kShortAsset), bytes);
+  /// Restores kShortAsset, and fails for any other asset.
+  void repair_chunk(const ChunkReader& /*reader*/, ChunkId chunk) const {
+    if (chunk.asset == kShortAsset) write_file(get_path(kShortAsset), short_asset_bytes);
   }
 
   /// Repeats the request after each callback, within one poll.
@@ -36,6 +37,8 @@ class MediaCacheTest : public MediaFixture {
     return {};
   }
 
+  std::string short_asset_bytes = read_file(get_path(kShortAsset)).value();
+  MediaLibrary library{open_reader().value()};
   Notifier loaded;
   std::optional<MediaCache> cache;
 };
@@ -84,10 +87,11 @@ TEST_F(MediaCacheTest, MovesLoadsBeyondTheInlineLimitToTheLoader) {
 }
 
 TEST_F(MediaCacheTest, RetriesACorruptChunkOnlyAfterTheRetryInterval) {
-  create_cache_without_short_asset(4);
+  std::filesystem::remove(get_path(kShortAsset));
+  create_cache(4);
   flip_bit(get_path(kLongAsset), kChunkBytes - 1);
   EXPECT_FALSE(cache->request_frame(get_chunk_start(0)));
-  // The loader works in order, so the corrupt chunk has failed when this returns.
+  // Repairs run in order, so the corrupt chunk has failed when this returns.
   wait_for_frame({kShortAsset, 0});
   flip_bit(get_path(kLongAsset), kChunkBytes - 1);
 
@@ -95,6 +99,14 @@ TEST_F(MediaCacheTest, RetriesACorruptChunkOnlyAfterTheRetryInterval) {
   EXPECT_FALSE(cache->request_frame(get_chunk_start(0)));
   cache->begin_poll(LocalTime(MediaCache::kRetryInterval));
   EXPECT_EQ(wait_for_frame(get_chunk_start(0)), read_frame(kLongAsset, 0));
+}
+
+TEST_F(MediaCacheTest, ReturnsNothingOutsideTheOpenVersions) {
+  create_cache(4);
+  wait_for_frame({kShortAsset, 0, manifest.compute_version()});
+  EXPECT_FALSE(cache->request_frame({kShortAsset, 0, MediaVersion(7)}));
+  EXPECT_FALSE(cache->request_frame({kShortAsset, 42}));
+  EXPECT_FALSE(cache->request_frame({AssetId(2), 0}));
 }
 
 TEST_F(MediaCacheTest, DoesNotCallBackForAFailedLoad) {

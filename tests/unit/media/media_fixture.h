@@ -10,10 +10,15 @@
 
 namespace cuelock {
 
-/// Two and a half chunks.
+/// Ten and a half chunks.
 inline constexpr AssetId kShortAsset(0);
-/// 100 chunks.
+/// 400 chunks.
 inline constexpr AssetId kLongAsset(1);
+
+inline void flip_bit(const std::filesystem::path& path, std::size_t offset) {
+  const char byte = static_cast<char>(read_file(path)->at(offset) ^ 1);
+  write_at(open_file(path, O_WRONLY), offset, {&byte, 1});
+}
 
 class MediaFixture : public testing::Test {
  protected:
@@ -28,15 +33,11 @@ class MediaFixture : public testing::Test {
     read_at(open_file(get_path(asset), O_RDONLY), frame * kMediaFrameBytes, bytes);
     return bytes;
   }
-  static void flip_bit(const std::filesystem::path& path, std::size_t offset) {
-    const char byte = static_cast<char>(read_file(path)->at(offset) ^ 1);
-    write_at(open_file(path, O_WRONLY), offset, {&byte, 1});
-  }
 
   TemporaryDirectory directory;
   std::filesystem::path chunk_table_path = directory.get_path() / kChunkTableFileName;
-  Manifest manifest =
-      write_sample_media({{"short", 40}, {"long", 1600}}, chunk_table_path, directory.get_path());
+  Manifest manifest = write_sample_media({{"short", 42}, {"long", 1600}}, FrameRate(),
+                                         chunk_table_path, directory.get_path());
 };
 
 }  // namespace cuelock

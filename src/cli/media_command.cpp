@@ -1,0 +1,154 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "config/media_versions.h"
+#include "media/background.h"
+#include "staging/check_media.h"
+
+namespace cuelock {
+namespace {
+
+struct MediaArguments {
+  std::filesystem::path cluster_directory;
+  StageOptions stage_options;
+  std::string version;
+  bool json = false;
+};
+
+struct LocalPlayers {
+  ClusterConfig config;
+  std::vector<NodeId> players;
+};
+
+/// Draws on standard error if that is a terminal, and erases itself at the end.
+class ProgressBar {
+ public:
+  ~ProgressBar() {
+    if (!line_.empty()) std::cerr << kEraseLine;
+  }
+
+  MediaProgressHandler make_handler() {
+    return [this](std::string_view step, double fraction) {
+      if (!is_terminal_) return;
+      const std::string bar(static_cast<std::size_t>(fraction * kWidth), '#');
+      const auto line = fmt::format("{:10} [{:{}}] {:3.0f}%", step, bar, kWidth, 100 * fraction);
+      if (std::exchange(line_, line) != line) std::cerr << kEraseLine << line;
+    };
+  }
+
+ private:
+  static constexpr int kWidth = 40;
+  static constexpr std::string_view kEraseLine = "\r\x1b[K";
+
+  bool is_terminal_ = ::isatty(STDERR_FILENO) != 0;
+  std::string line_;
+};
+
+Result<LocalPlayers> load_local_players(const std::filesystem::path& directory) {
+  auto config = load_cluster_config(directory);
+  if (!config) return tl::unexpected(config.error());
+  auto nodes = config->list_local_nodes();
+  if (!nodes) return tl::unexpected(nodes.error());
+  std::erase_if(*nodes, [&](NodeId node) { return config->rig.get_role(node) != Role::kPlayer; });
+  if (nodes->empty()) return make_error("no player of {} runs on this machine", directory.string());
+  return LocalPlayers{*std::move(config), *std::move(nodes)};
+}
+
+Result<ExitStatus> run_stage(const MediaArguments& arguments) {
+  const auto local = load_local_players(arguments.cluster_directory);
+  if (!local) return tl::unexpected(local.error());
+  enter_background("cuelock", BackgroundPriority::kLow);
+  const auto result = stage_media(local->config, local->players, arguments.stage_options,
+                                  ProgressBar().make_handler());
+  if (!result) return tl::unexpected(result.error());
+  const auto& [manifest, totals, removed_assets] = *result;
+  const std::string version = format_media_version(manifest.compute_version());
+  const auto asset_count = std::ranges::count_if(manifest.assets, &MediaAsset::size);
+  if (arguments.json) {
+    const nlohmann::json object{{"version", version},
+                                {"asset_count", asset_count},
+                                {"player_count", local->players.size()},
+                                {"total_bytes", manifest.count_bytes()},
+                                {"copied_bytes", totals.copied_bytes},
+                                {"reused_bytes", totals.reused_bytes},
+                                {"present_bytes", totals.present_bytes},
+                                {"removed_assets", removed_assets}};
+    fmt::print("{}\n", object.dump());
+    return ExitStatus::kSuccess;
+  }
+  fmt::print("Staged version {} (assets: {}, local players: {}).\n", version, asset_count,
+             local->players.size());
+  fmt::print("Bytes: {} copied, {} reused from the previous version, {} already present.\n",
+             totals.copied_bytes, totals.reused_bytes, totals.present_bytes);
+  if (!removed_assets.empty()) fmt::print("Removed assets: {}\n", fmt::join(removed_assets, ", "));
+  return ExitStatus::kSuccess;
+}
+
+void print_damage(const ClusterConfig& config, const DamagedFile& file) {
+  std::vector<std::string> ranges;
+  for (const auto& [first, last] : file.ranges) {
+    ranges.push_back(first == last ? std::to_string(first) : fmt::format("{}-{}", first, last));
+  }
+  fmt::print("{}: {}, chunks {} ({} in total): {}\n", config.get_node(file.player).name,
+             file.path.string(), fmt::join(ranges, ", "), file.chunk_count, file.cause);
+}
+
+Result<ExitStatus> run_verify(const MediaArguments& arguments) {
+  const auto local = load_local_players(arguments.cluster_directory);
+  if (!local) return tl::unexpected(local.error());
+  std::vector<MediaVersion> versions = list_media_versions(local->config);
+  if (!arguments.version.empty()) {
+    const auto version = parse_media_version(arguments.version);
+    if (!version)
+      return make_error("VERSION is {:?}; it must have 16 hexadecimal digits", arguments.version);
+    versions.assign(1, *version);
+  }
+  enter_background("cuelock", BackgroundPriority::kLow);
+  ExitStatus status = ExitStatus::kSuccess;
+  for (const MediaVersion version : versions) {
+    const auto damage =
+        check_media(local->config, local->players, version, ProgressBar().make_handler());
+    if (!damage) return tl::unexpected(damage.error());
+    for (const DamagedFile& file : *damage) print_damage(local->config, file);
+    fmt::print("Version {} is {} (local players: {}).\n", format_media_version(version),
+               damage->empty() ? "intact" : "damaged", local->players.size());
+    if (!damage->empty()) status = ExitStatus::kFailure;
+  }
+  return status;
+}
+
+}  // namespace
+
+void add_media_command(CLI::App& program) {
+  auto arguments = std::make_shared<MediaArguments>();
+  CLI::App& media =
+      *program.add_subcommand("media", "Manage media versions")->require_subcommand(1);
+
+  CLI::App& stage =
+      add_command(media, "stage", "Install a directory as a version for this machine's players",
+                  [arguments] { return run_stage(*arguments); });
+  stage
+      .add_option("DIR", arguments->stage_options.source_directory,
+                  "All media files of the version")
+      ->type_name("")
+      ->required();
+  stage
+      .add_option("--table", arguments->stage_options.table_path,
+                  "CSV with the columns file, frame_count and frame_rate; default: DIR/assets.csv")
+      ->type_name("FILE");
+  add_cluster_option(stage, arguments->cluster_directory);
+  add_json_flag(stage, arguments->json);
+  stage.footer(
+      "ffprobe measures the files that the table does not list. Run the command on each machine\n"
+      "with players. Run it again to resume after an interruption.");
+
+  CLI::App& verify =
+      add_command(media, "verify", "Read and hash the media files of this machine's players",
+                  [arguments] { return run_verify(*arguments); });
+  verify.add_option("VERSION", arguments->version, "Default: every version")->type_name("");
+  add_cluster_option(verify, arguments->cluster_directory);
+}
+
+}  // namespace cuelock

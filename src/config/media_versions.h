@@ -1,0 +1,30 @@
+#pragma once
+
+// The media versions in a cluster directory. Every `version` may be 0 for the initial one.
+
+#include "config/cluster_config.h"
+#include "media/chunk_reader.h"
+
+namespace cuelock {
+
+inline constexpr std::string_view kVersionsDirectoryName = "versions";
+
+/// Where `root` keeps a version: the manifest if `root` is the cluster directory, and the files if
+/// it is a player's media directory.
+[[nodiscard]] std::filesystem::path get_version_directory(const ClusterConfig& config,
+                                                          const std::filesystem::path& root,
+                                                          MediaVersion version);
+
+/// The initial version, then those staged on this host, oldest first.
+[[nodiscard]] std::vector<MediaVersion> list_media_versions(const ClusterConfig& config);
+/// Makes `version` the newest in that list, atomically. Throws std::system_error.
+void publish_media_version(const ClusterConfig& config, MediaVersion version);
+
+[[nodiscard]] Result<Manifest> read_version_manifest(const ClusterConfig& config,
+                                                     MediaVersion version);
+/// Opens the copy of `version` that `player` has. Missing media files are not an error.
+[[nodiscard]] Result<std::unique_ptr<ChunkReader>> open_media_version(const ClusterConfig& config,
+                                                                      NodeId player,
+                                                                      MediaVersion version);
+
+}  // namespace cuelock

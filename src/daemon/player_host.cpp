@@ -1,0 +1,49 @@
+#include "daemon/player_host.h"
+
+#include "config/media_versions.h"
+#include "media/simulated_renderer.h"
+#include "player/player.h"
+#include "system/clock.h"
+#include "transfer/media_supervisor.h"
+
+namespace cuelock {
+namespace {
+
+/// Accounts for decoding separately, so that the rest of a player's CPU time can be reported.
+class MeasuredRenderer final : public Renderer {
+ public:
+  MeasuredRenderer(Duration decode_time, Duration& cpu_time)
+      : renderer_(decode_time), cpu_time_(cpu_time) {}
+
+  void render_frame(std::span<const std::string_view> layers) override {
+    const auto start = read_thread_cpu_time();
+    renderer_.render_frame(layers);
+    cpu_time_ += read_thread_cpu_time() - start;
+  }
+
+ private:
+  SimulatedRenderer renderer_;
+  Duration& cpu_time_;
+};
+
+}  // namespace
+
+Result<> run_player(const ClusterConfig& config, NodeId id, std::span<const sockaddr_in> addresses,
+                    EventLoop& loop, Duration& decode_cpu_time) {
+  auto reader = open_media_version(config, id, config.rig.media_version);
+  if (!reader) return tl::unexpected(reader.error());
+  MediaLibrary library(*std::move(reader));
+  const HostBudget budget(config.get_budget_path());
+  MediaSupervisor supervisor(config, id, make_peer_network(config, id, addresses), budget, library,
+                             loop.make_waker());
+  MediaCache media(library, supervisor.make_cache_callbacks());
+  MeasuredRenderer renderer(std::chrono::microseconds(config.decode_us), decode_cpu_time);
+  Player player(loop.get_context(), media, renderer);
+  loop.run_steps(player, [&] {
+    media.begin_poll(loop.get_context().now);
+    player.poll();
+  });
+  return {};
+}
+
+}  // namespace cuelock

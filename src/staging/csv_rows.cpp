@@ -1,0 +1,44 @@
+#include "staging/csv_rows.h"
+
+#include <csv.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/trim.hpp>
+
+namespace cuelock {
+namespace {
+
+void append_field(void* bytes, std::size_t size, void* rows) {
+  static_cast<std::vector<CsvRow>*>(rows)->back().push_back(
+      boost::trim_copy(std::string(std::string_view(static_cast<const char*>(bytes), size))));
+}
+
+void append_row(int /*terminator*/, void* rows) {
+  static_cast<std::vector<CsvRow>*>(rows)->emplace_back();
+}
+
+}  // namespace
+
+CsvRows parse_csv_rows(std::string_view text, char delimiter) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  // CSV_REPALL_NL reports empty rows, but would count CR and LF as one row each.
+  const std::string input = boost::replace_all_copy(std::string(text), "\r\n", "\n");
+  csv_parser parser{};
+  csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
+  csv_set_delim(&parser, delimiter);
+  csv_set_space_func(&parser, [](unsigned char byte) { return static_cast<int>(byte == ' '); });
+  CsvRows result{.rows = {CsvRow()}};
+  auto& rows = result.rows;
+  if (csv_parse(&parser, input.data(), input.size(), append_field, append_row, &rows) !=
+          input.size() ||
+      csv_fini(&parser, append_field, append_row, &rows) != 0) {
+    result.status = make_error("row {}, column {}: a quotation mark is misplaced or not closed",
+                               rows.size(), rows.back().size() + 1);
+  }
+  csv_free(&parser);
+  rows.pop_back();
+  return result;
+}
+
+}  // namespace cuelock

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <map>
+
+#include "media/manifest.h"
+
+namespace cuelock {
+
+struct SourceFile {
+  std::filesystem::path path;
+  MediaAsset asset;
+};
+
+/// Keyed by the asset name, which is the relative path without its extension.
+using SourceFiles = std::map<std::string, SourceFile>;
+
+/// Describes the media files under `directory` for a show at `frame_rate`. An empty `table_path`
+/// denotes assets.csv in `directory`, if it exists. Throws std::system_error.
+[[nodiscard]] Result<SourceFiles> scan_source_directory(const std::filesystem::path& directory,
+                                                        std::filesystem::path table_path,
+                                                        FrameRate frame_rate);
+
+}  // namespace cuelock

@@ -1,0 +1,167 @@
+#include "staging/stage_media.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <set>
+
+#include "config/manifest_file.h"
+#include "config/media_versions.h"
+#include "media/host_budget.h"
+#include "staging/source_directory.h"
+#include "system/system_call.h"
+
+namespace cuelock {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Faster than any disk: staging has no rate limit, but it pauses with the host's players.
+constexpr std::int64_t kStagingRate = 100'000 * kMegabyte;
+
+template <typename Value>
+Value get_or_throw(Result<Value> result) {
+  if (!result) throw std::runtime_error(result.error().message);
+  return *std::move(result);
+}
+
+/// Its functions throw std::runtime_error.
+class Stager {
+ public:
+  Stager(const ClusterConfig& config, SourceFiles sources,
+         const MediaProgressHandler& report_progress)
+      : config_(config),
+        sources_(std::move(sources)),
+        report_progress_(report_progress),
+        budget_(config.get_budget_path()) {}
+
+  StageResult stage_version(std::span<const NodeId> players) {
+    const auto lock = open_file(config_.directory, O_RDONLY | O_DIRECTORY);
+    check_system_call(::flock(lock.get(), LOCK_EX | LOCK_NB), "another process is staging media");
+    assign_asset_ids();
+    const MediaVersion version = write_manifest();
+    for (const NodeId player : players) install_version(player, version);
+    publish_media_version(config_, version);
+    return result_;
+  }
+
+ private:
+  /// Each catalogue extends the longest earlier one, so an AssetId means one name in all versions.
+  void assign_asset_ids() {
+    Manifest& manifest = result_.manifest;
+    manifest.frame_rate = config_.rig.frame_rate;
+    std::vector<Asset> catalogue;
+    std::vector<Asset> newest;
+    for (const MediaVersion version : list_media_versions(config_)) {
+      newest = get_or_throw(read_version_manifest(config_, version)).list_assets();
+      if (newest.size() > catalogue.size()) catalogue = newest;
+    }
+    for (const auto& [name, frame_count] : newest) {
+      if (frame_count > 0 && !sources_.contains(name)) result_.removed_assets.push_back(name);
+    }
+    SourceFiles remaining = sources_;
+    for (const Asset& asset : catalogue) {
+      const auto source = remaining.extract(asset.name);
+      manifest.assets.push_back(source ? source.mapped().asset : MediaAsset{{asset.name}});
+    }
+    for (const auto& [name, source] : remaining) manifest.assets.push_back(source.asset);
+    if (manifest.assets.size() > kMaxAssetCount || manifest.count_bytes() > kMaxMediaBytes) {
+      throw std::runtime_error(fmt::format(
+          "the version has {} assets, including removed ones, and {} bytes; the limits are {} and "
+          "{}",
+          manifest.assets.size(), manifest.count_bytes(), kMaxAssetCount, kMaxMediaBytes));
+    }
+  }
+
+  MediaVersion write_manifest() {
+    Manifest& manifest = result_.manifest;
+    const ChunkLayout layout(manifest);
+    const auto read_source = [&](const Extent& extent, ExtentBuffer& buffer) {
+      begin_extent("Hashing", layout, extent);
+      const auto& [path, asset] = sources_.at(manifest.assets[extent.first.asset.value].name);
+      const std::string_view bytes = buffer.read_extent(path, extent);
+      if (bytes.size() == extent.size && fs::file_size(path) == asset.size) return bytes;
+      throw std::runtime_error(fmt::format("{} is unreadable at byte {}, or its size has changed",
+                                           path.string(), extent.get_offset()));
+    };
+    const fs::path table_path = config_.directory / kVersionsDirectoryName / "chunks.partial";
+    fs::create_directories(table_path.parent_path());
+    // One thread, because the source is often a portable disk that seeks slowly.
+    manifest.chunk_table_hash = write_chunk_table(manifest, table_path, 1, read_source);
+    const MediaVersion version = manifest.compute_version();
+    const fs::path directory = get_version_directory(config_, config_.directory, version);
+    fs::create_directories(directory);
+    sync_parent_directory(directory);
+    fs::rename(table_path, directory / kChunkTableFileName);
+    write_manifest_file(directory, manifest);
+    return version;
+  }
+
+  /// The first player on each file system gets the files, and the others get hard links to them.
+  void install_version(NodeId player, MediaVersion version) {
+    const fs::path directory =
+        get_version_directory(config_, config_.get_node(player).media_directory, version);
+    fs::create_directories(directory);
+    struct stat status{};
+    check_system_call(::stat(directory.c_str(), &status), "stat");
+    const auto [first, is_first] = installed_directories_.emplace(status.st_dev, directory);
+    if (is_first) install_files(player, version);
+    std::set<fs::path> parents{directory.parent_path()};
+    for (const auto& [name, source] : sources_) {
+      const fs::path path = get_asset_path(directory, source.asset);
+      replace_with_link(get_asset_path(first->second, source.asset), path);
+      parents.insert(path.parent_path());
+    }
+    for (const fs::path& parent : parents) sync_parent_directory(parent / ".");
+  }
+
+  void install_files(NodeId player, MediaVersion version) {
+    auto versions = list_media_versions(config_);
+    std::erase(versions, version);
+    const auto previous =
+        versions.empty() ? nullptr
+                         : open_media_version(config_, player, versions.back()).value_or(nullptr);
+    const auto target = get_or_throw(open_media_version(config_, player, version));
+    FileInstaller installer(*target, previous.get(), result_.totals, [&](const Extent& extent) {
+      begin_extent("Installing", target->get_layout(), extent);
+    });
+    for (AssetId id; id.value < result_.manifest.assets.size(); ++id) {
+      const MediaAsset& asset = result_.manifest.assets[id.value];
+      if (asset.size > 0) installer.install_file(id, sources_.at(asset.name).path);
+    }
+  }
+
+  void begin_extent(std::string_view step, const ChunkLayout& layout, const Extent& extent) {
+    const RateLimiter limiter(schedule_, budget_.get_schedules().pause_end, kStagingRate);
+    std::ignore = limiter.acquire_bytes(extent.size, stop_);
+    report_progress_(step, layout.get_progress(extent));
+  }
+
+  const ClusterConfig& config_;
+  const SourceFiles sources_;
+  const MediaProgressHandler& report_progress_;
+  HostBudget budget_;
+  Schedule schedule_;
+  StopSignal stop_;
+  std::map<dev_t, fs::path> installed_directories_;
+  StageResult result_;
+};
+
+}  // namespace
+
+Result<StageResult> stage_media(const ClusterConfig& config, std::span<const NodeId> players,
+                                const StageOptions& options,
+                                const MediaProgressHandler& report_progress) {
+  try {
+    return scan_source_directory(options.source_directory, options.table_path,
+                                 config.rig.frame_rate)
+        .map([&](SourceFiles sources) {
+          return Stager(config, std::move(sources), report_progress).stage_version(players);
+        });
+  } catch (const std::runtime_error& error) {
+    return make_error("cannot stage {}: {}", options.source_directory.string(), error.what());
+  }
+}
+
+}  // namespace cuelock

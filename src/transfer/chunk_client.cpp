@@ -1,0 +1,70 @@
+#include "transfer/chunk_client.h"
+
+#include "system/clock.h"
+
+namespace cuelock {
+
+Result<> ChunkClient::repair_extent(const ChunkReader& reader, const Extent& extent) {
+  const auto describe_failure = [&](const std::string& cause) {
+    return make_error("cannot repair {}, chunk {}: {}",
+                      reader.get_path(extent.first.asset).string(), extent.first.index, cause);
+  };
+  if (std::array<Digest, 1> digests{}; !reader.get_table().read_digests(extent.first, digests)) {
+    return describe_failure(reader.get_table().describe_damage(extent.first));
+  }
+  ChunkMask missing = extent.get_all_chunks();
+  std::string cause = "no peer that was asked has an intact copy";
+  for (std::size_t attempt = 0; attempt < std::min(kMaxAttemptCount, network_.peers.size());
+       ++attempt) {
+    try {
+      connect_to_peer();
+      fetch_chunks(reader, extent, missing);
+      if (missing.none()) return {};
+    } catch (const std::system_error& error) {
+      cause = error.what();
+    }
+    connection_.reset();
+    peer_index_ = (peer_index_ + 1) % network_.peers.size();
+  }
+  return describe_failure(cause);
+}
+
+void ChunkClient::connect_to_peer() {
+  const LocalTime now = read_monotonic_clock();
+  const Duration idle_time = now - std::exchange(last_request_time_, now);
+  if (connection_ && idle_time < kTransferIdleTimeout / 2) return;
+  sockaddr_in source = network_.local_address;
+  source.sin_port = 0;
+  connection_.emplace(bind_tcp_socket(source), stop_);
+  connection_->set_timeout(std::min(timeout_, kHandshakeTimeout));
+  connection_->connect_to(network_.peers[peer_index_]);
+  connection_->authenticate_peer(network_.key, Connection::Side::kClient);
+}
+
+void ChunkClient::fetch_chunks(const ChunkReader& reader, const Extent& extent,
+                               ChunkMask& missing) {
+  connection_->set_timeout(timeout_);
+  connection_->send_value(
+      ChunkRequest{.version = reader.get_version().value,
+                   .asset = static_cast<std::uint32_t>(extent.first.asset.value),
+                   .first_chunk = extent.first.index,
+                   .chunk_count = static_cast<std::uint8_t>(extent.count_chunks()),
+                   .urgent = static_cast<std::uint8_t>(urgency_ == Urgency::kPlayback)});
+  const ChunkMask available(connection_->receive_value<ChunkReplyHeader>().value());
+  for (const Extent& run : extent.list_runs(available)) {
+    connection_->receive_bytes(buffer_.get_bytes(run));
+    const std::string_view bytes(buffer_.get_bytes(run).data(), run.size);
+    if (reader.get_table().find_damage(run, bytes).any()) {
+      throw std::system_error(EBADMSG, std::generic_category(),
+                              "a received chunk does not match the manifest");
+    }
+    const auto file = create_media_file(reader.get_path(run.first.asset));
+    write_at(file, run.get_offset(), bytes);
+    if (urgency_ == Urgency::kBulk) flush_extent(file, run);
+    const ChunkMask written = run.get_all_chunks() << (run.first.index - extent.first.index);
+    repaired_chunk_count_ += static_cast<std::int64_t>((missing & written).count());
+    missing &= ~written;
+  }
+}
+
+}  // namespace cuelock

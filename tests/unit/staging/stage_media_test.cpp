@@ -1,0 +1,89 @@
+#include "staging/check_media.h"
+#include "staging/staging_fixture.h"
+
+namespace cuelock {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::HasSubstr;
+using StageMediaTest = StagingFixture;
+
+TEST_F(StageMediaTest, KeepsAssetIdsAndAppendsNewNames) {
+  const std::string bytes = add_source("Act 1/Über 'all'.mov", 5000);
+  add_source("asset-1.mp4", 1);
+  write_file(source / ".DS_Store", "ignored");
+  const StageResult result = stage_source().value();
+  const MediaVersion version = result.manifest.compute_version();
+  EXPECT_THAT(read_version_manifest(config, version).value().list_assets(),
+              ElementsAre(FieldsAre("asset-0", 0), FieldsAre("asset-1", 120),
+                          FieldsAre("Act 1/Über 'all'", 120)));
+  EXPECT_THAT(result.removed_assets, ElementsAre("asset-0"));
+  EXPECT_THAT(list_media_versions(config), ElementsAre(config.rig.media_version, version));
+  EXPECT_EQ(read_file(get_path(players[3], 2, version)).value(), bytes);
+  EXPECT_EQ(fs::hard_link_count(get_path(players[3], 2, version)), 4);
+}
+
+TEST_F(StageMediaTest, CopiesOnlyChangedChunksAndKeepsThePreviousVersion) {
+  add_source("changed.mov", 3'000'000);
+  add_source("same.mov", 100'000);
+  const MediaVersion first = stage_source().value().manifest.compute_version();
+  flip_bit(source / "changed.mov", 2'000'000);
+  const StageResult result = stage_source().value();
+  const MediaVersion second = result.manifest.compute_version();
+  EXPECT_THAT(result.totals, FieldsAre(kChunkBytes, 3'100'000 - kChunkBytes, 0));
+  EXPECT_TRUE(fs::equivalent(get_path(players[0], 3, first), get_path(players[1], 3, second)));
+  EXPECT_TRUE(check_media(config, players, first, ignore_progress).value().empty());
+  EXPECT_TRUE(check_media(config, players, second, ignore_progress).value().empty());
+}
+
+TEST_F(StageMediaTest, DoesNotInheritDamageFromThePreviousVersion) {
+  const std::string bytes = add_source("clip.mov", 100'000);
+  flip_bit(get_path(players[0], 2, stage_source().value().manifest.compute_version()), 0);
+  add_source("new.mov", 1);
+  const MediaVersion version = stage_source().value().manifest.compute_version();
+  EXPECT_EQ(read_file(get_path(players[0], 2, version)).value(), bytes);
+}
+
+TEST_F(StageMediaTest, ResumesAfterAnInterruptionAndIsIdempotent) {
+  add_source("clip.mov", 4 * kExtentBytes);
+  EXPECT_FALSE(stage_source([](std::string_view step, double fraction) {
+    if (step == "Installing" && fraction == 1) throw std::runtime_error("interrupted");
+  }));
+  EXPECT_EQ(list_media_versions(config).size(), 1);
+  EXPECT_THAT(stage_source().value().totals, FieldsAre(kExtentBytes, 0, 3 * kExtentBytes));
+  EXPECT_THAT(stage_source().value().totals, FieldsAre(0, 0, 4 * kExtentBytes));
+  EXPECT_EQ(list_media_versions(config).size(), 2);
+}
+
+TEST_F(StageMediaTest, RejectsASourceThatChangesAfterHashing) {
+  add_source("clip.mov", 4);
+  const auto result = stage_source([&](std::string_view step, double) {
+    if (step == "Installing") write_file(source / "clip.mov", "edit");
+  });
+  EXPECT_THAT(result.error().message, HasSubstr("changed during staging"));
+  EXPECT_EQ(list_media_versions(config).size(), 1);
+}
+
+TEST_F(StageMediaTest, RejectsInvalidSourcesAndChangesNothing) {
+  EXPECT_THAT(stage_source().error().message, HasSubstr("is not a directory"));
+  add_source("clip.mov", 0);
+  EXPECT_THAT(stage_source().error().message, HasSubstr("clip.mov: the file is empty"));
+  add_source("clip.mov", 1);
+  add_source("clip.png", 1);
+  EXPECT_THAT(stage_source().error().message, HasSubstr("both have the asset name \"clip\""));
+  EXPECT_FALSE(fs::exists(config.directory / "versions"));
+}
+
+TEST_F(StageMediaTest, CheckNamesTheDamagedChunksOfEachPlayer) {
+  const fs::path path = get_path(players[1], 1);
+  write_file(path, read_file(path).value().substr(0, 60 * kChunkBytes));
+  flip_bit(path, 3 * kChunkBytes);
+  EXPECT_THAT(check_media(config, players, {}, ignore_progress).value(),
+              ElementsAre(FieldsAre(players[1], path, HasSubstr("does not match"), 91,
+                                    ElementsAre(FieldsAre(3, 3), FieldsAre(60, 149)))));
+}
+
+}  // namespace
+}  // namespace cuelock

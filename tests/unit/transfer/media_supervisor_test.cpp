@@ -1,0 +1,138 @@
+#include "transfer/media_supervisor.h"
+
+#include "staging/staging_fixture.h"
+#include "system/address.h"
+
+namespace cuelock {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+PeerNetwork resolve_network(const ClusterConfig& config, NodeId player) {
+  std::vector<sockaddr_in> addresses;
+  for (const NodeConfig& node : config.nodes) {
+    addresses.push_back(resolve_address(node.host, node.cluster_port).value());
+  }
+  return make_peer_network(config, player, addresses);
+}
+
+/// The media parts of a player process.
+struct TestPlayer {
+  TestPlayer(const ClusterConfig& config, NodeId id)
+      : library(open_media_version(config, id, {}).value()),
+        budget(config.get_budget_path()),
+        supervisor(config, id, resolve_network(config, id), budget, library,
+                   [this] { changed.notify(); }),
+        cache(library, supervisor.make_cache_callbacks()) {}
+
+  void wait_until(const std::function<bool()>& condition) {
+    while (!condition()) {
+      ASSERT_TRUE(wait_until_readable(changed.get_descriptor(), 60s));
+      changed.consume_notifications();
+    }
+  }
+  MediaStatus wait_for_phase(MediaPhase phase) {
+    wait_until([&] { return cache.get_status().phase == phase; });
+    return cache.get_status();
+  }
+  std::string_view wait_for_frame(MediaPosition position) {
+    wait_until([&] { return cache.request_frame(position).has_value(); });
+    return cache.request_frame(position).value_or("");
+  }
+
+  Notifier changed;
+  MediaLibrary library;
+  HostBudget budget;
+  MediaSupervisor supervisor;
+  MediaCache cache;
+};
+
+class MediaSupervisorTest : public StagingFixture {
+ protected:
+  /// Gives `player` its own copy of asset 1, with one damaged chunk.
+  void corrupt_chunk(NodeId player, std::size_t chunk_index) {
+    write_file(get_path(player, 1), original);
+    flip_bit(get_path(player, 1), chunk_index * kChunkBytes);
+  }
+
+  /// Repairs the first extent of asset 1 for the first player, which is not running.
+  Result<> repair_first_extent(const PeerNetwork& network) {
+    const auto reader = open_media_version(config, players[0], {}).value();
+    return ChunkClient(network, ChunkClient::Urgency::kBulk, 60s, stop)
+        .repair_extent(*reader, {{AssetId(1), 0}, kExtentBytes});
+  }
+
+  std::string original = read_file(get_path(players[0], 1)).value();
+  StopSignal stop;
+};
+
+TEST_F(MediaSupervisorTest, RepairsFromAnotherPlayerWhenThePartnerIsDamagedToo) {
+  config.nodes[players[1].value].verify_media = false;
+  corrupt_chunk(players[0], 70);
+  corrupt_chunk(players[1], 70);
+  const TestPlayer partner(config, players[1]);
+  const TestPlayer peer(config, players[3]);
+  TestPlayer player(config, players[0]);
+  EXPECT_EQ(player.wait_for_phase(MediaPhase::kVerified).repaired_chunk_count, 1);
+  EXPECT_TRUE(read_file(get_path(players[0], 1)) == original);
+  EXPECT_FALSE(read_file(get_path(players[1], 1)) == original);
+}
+
+TEST_F(MediaSupervisorTest, RestoresAMissingMediaDirectoryOnceAPeerStarts) {
+  fs::remove_all(config.get_node(players[0]).media_directory);
+  TestPlayer player(config, players[0]);
+  EXPECT_TRUE(player.wait_for_phase(MediaPhase::kRepairing).staged_versions.empty());
+  const TestPlayer partner(config, players[1]);
+  EXPECT_EQ(player.wait_for_phase(MediaPhase::kVerified).repaired_chunk_count, 300);
+  EXPECT_TRUE(read_file(get_path(players[0], 1)) == original);
+}
+
+TEST_F(MediaSupervisorTest, FetchesAChunkForPlaybackWithoutThePass) {
+  config.nodes[players[0].value].verify_media = false;
+  corrupt_chunk(players[0], 100);
+  const TestPlayer partner(config, players[1]);
+  TestPlayer player(config, players[0]);
+  EXPECT_EQ(player.wait_for_frame({AssetId(1), 400}), original.substr(100 * kChunkBytes, 4096));
+}
+
+TEST_F(MediaSupervisorTest, PlaysAndVerifiesAVersionThatIsStagedWhileItRuns) {
+  TestPlayer player(config, players[0]);
+  const std::string bytes = add_source("asset-0.mov", 5000);
+  const MediaVersion version = stage_source().value().manifest.compute_version();
+  player.wait_until([&] { return player.cache.get_status().staged_versions.size() == 2; });
+  EXPECT_THAT(player.cache.get_status().staged_versions,
+              ElementsAre(config.rig.media_version, version));
+  EXPECT_EQ(player.wait_for_frame({AssetId(0), 0, version}), bytes.substr(0, 4096));
+  EXPECT_EQ(player.wait_for_frame({AssetId(0), 0}),
+            read_file(get_path(players[0], 0))->substr(0, 4096));
+  player.cache.select_version(version);
+  EXPECT_EQ(player.wait_for_phase(MediaPhase::kVerified).verified_bytes, 5000);
+  player.cache.select_version(MediaVersion(7));
+  EXPECT_EQ(player.wait_for_phase(MediaPhase::kMissing).version, MediaVersion(7));
+}
+
+TEST_F(MediaSupervisorTest, ServesOnlyIntactChunks) {
+  config.nodes[players[1].value].verify_media = false;
+  corrupt_chunk(players[1], 1);
+  fs::remove(get_path(players[0], 1));
+  const TestPlayer partner(config, players[1]);
+  EXPECT_FALSE(repair_first_extent(resolve_network(config, players[0])));
+  const auto expected =
+      original.substr(0, kExtentBytes).replace(kChunkBytes, kChunkBytes, kChunkBytes, '\0');
+  EXPECT_TRUE(read_file(get_path(players[0], 1)) == expected);
+}
+
+TEST_F(MediaSupervisorTest, TransfersNothingBetweenDifferentClusterKeys) {
+  fs::remove(get_path(players[0], 1));
+  const TestPlayer partner(config, players[1]);
+  PeerNetwork network = resolve_network(config, players[0]);
+  network.peers.resize(1);
+  network.key[0] ^= 1U;
+  EXPECT_THAT(repair_first_extent(network).error().message, HasSubstr("another cluster key"));
+  EXPECT_FALSE(fs::exists(get_path(players[0], 1)));
+}
+
+}  // namespace
+}  // namespace cuelock
