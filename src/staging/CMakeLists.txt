@@ -1,1 +1,2 @@
-cuelock_add_component(staging DEPENDS cuelock_config cuelock_media cuelock_runtime ${csv_library})
+cuelock_add_component(staging
+  DEPENDS cuelock_config cuelock_media cuelock_runtime ${csv_library} PkgConfig::utf8proc)

@@ -5,6 +5,7 @@
 
 #include "model/request.h"
 #include "staging/source_timing.h"
+#include "staging/unicode.h"
 
 namespace cuelock {
 namespace {
@@ -45,13 +46,14 @@ Result<std::set<std::string>> list_files(const fs::path& directory, const fs::pa
 
 Result<MediaAsset> describe_file(const fs::path& directory, const std::string& file,
                                  const TimingTable& table, FrameRate show_rate) {
-  const std::string name = fs::path(file).replace_extension();
+  const std::string key = normalize_unicode(file);
+  const std::string name = fs::path(key).replace_extension();
   if (const auto result = validate_asset_name(name); !result) {
     return make_error("the asset name {}", result.error().message);
   }
   const std::uint64_t size = fs::file_size(directory / file);
   if (size == 0) return make_error("the file is empty");
-  const auto timing = table.contains(file) ? table.at(file) : probe_timing(directory / file);
+  const auto timing = table.contains(key) ? table.at(key) : probe_timing(directory / file);
   if (!timing) {
     return make_error(
         "ffprobe found no frame count and frame rate ({}); list the file in {} or remove it",
@@ -80,7 +82,9 @@ Result<SourceFiles> scan_source_directory(const fs::path& directory, fs::path ta
   }
   const auto files = list_files(directory, table_path);
   if (!files) return tl::unexpected(files.error());
-  const auto table = table_path.empty() ? TimingTable() : read_timing_table(table_path, *files);
+  std::set<std::string> keys;
+  for (const std::string& file : *files) keys.insert(normalize_unicode(file));
+  const auto table = table_path.empty() ? TimingTable() : read_timing_table(table_path, keys);
   if (!table) return tl::unexpected(table.error());
 
   SourceFiles sources;

@@ -17,7 +17,7 @@ struct SourceTiming {
   bool operator==(const SourceTiming&) const = default;
 };
 
-/// Keyed by the path relative to the source directory.
+/// Keyed by the path relative to the source directory, in NFC.
 using TimingTable = std::map<std::string, SourceTiming>;
 
 /// Every row must name one of `files`. An error names the row and the column.

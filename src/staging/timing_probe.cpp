@@ -17,11 +17,11 @@ Result<SourceTiming> run_ffprobe(const std::filesystem::path& path, const std::s
                                  const std::string& count_key) {
   const TemporaryDirectory directory;
   const auto output_path = directory.get_path() / "output";
-  // The protocol list keeps a playlist file from opening network connections.
-  reap_process(spawn_process({{"/usr/bin/env", "ffprobe", "-v", "error", "-protocol_whitelist",
-                               "file", "-select_streams", "V:0", option, "-show_entries",
-                               "stream=avg_frame_rate,r_frame_rate," + count_key, "-of",
-                               "default=noprint_wrappers=1", "file:" + path.string()},
+  // A "%d" in an image's name is not a pattern, and a playlist may not open network connections.
+  reap_process(spawn_process({{"/usr/bin/env", "ffprobe", "-pattern_type", "none", "-v", "error",
+                               "-protocol_whitelist", "file", "-select_streams", "V:0", option,
+                               "-show_entries", "stream=avg_frame_rate,r_frame_rate," + count_key,
+                               "-of", "default=noprint_wrappers=1", "file:" + path.string()},
                               output_path}),
                kProbeTimeout);
   std::map<std::string, std::string> entries;

@@ -6,6 +6,7 @@
 #include "model/request.h"
 #include "staging/csv_rows.h"
 #include "staging/source_timing.h"
+#include "staging/unicode.h"
 #include "system/files.h"
 
 namespace cuelock {
@@ -92,7 +93,7 @@ Result<TimingTable> parse_rows(std::vector<CsvRow> rows, std::size_t header_inde
     const bool is_empty =
         (get_field(kFile) + get_field(kFrameCount) + get_field(kFrameRate)).empty();
     if (is_empty || rows[index] == header) continue;
-    const auto file = find_file(get_field(kFile), files);
+    const auto file = find_file(normalize_unicode(get_field(kFile)), files);
     if (!file) return reject_field(kFile, file.error().message);
     if (rows[index].size() > header.size() && !rows[index][header.size()].empty()) {
       return make_error(

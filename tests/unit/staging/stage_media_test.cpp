@@ -11,7 +11,7 @@ using testing::HasSubstr;
 using StageMediaTest = StagingFixture;
 
 TEST_F(StageMediaTest, KeepsAssetIdsAndAppendsNewNames) {
-  const std::string bytes = add_source("Act 1/Über 'all'.mov", 5000);
+  const std::string bytes = add_source("Act 1/U\u0308ber 'all'.mov", 5000);
   add_source("asset-1.mp4", 1);
   write_file(source / ".DS_Store", "ignored");
   const StageResult result = stage_source().value();
