@@ -28,6 +28,7 @@ Rig draw_rig(Random& random) {
   const auto voter_count = random.draw_element(std::array{1U, 3U, 3U, 3U, 5U, 5U, 5U});
   auto rig = make_rig(voter_count, random.draw_element(std::array{1U, 2U, 2U, 2U, 3U, 4U}));
   for (auto& surface : rig.surfaces) surface.optional = random.draw_chance(25);
+  rig.snapshot_interval = random.draw_element(std::array{1, 1, 2, 8, 64});
   rig.frame_rate = random.draw_element(kFrameRates);
   rig.lead_frames = std::max(rig.lead_frames, rig.frame_rate.count_frames(kMinLead));
   if (random.draw_chance(20)) rig.lead_frames += random.draw_integer(1, 10);

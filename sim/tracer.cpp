@@ -120,6 +120,18 @@ std::string format_message(const ClockReply& reply) {
                      format_seconds(reply.bound.limit.time_since_epoch()));
 }
 
+std::string format_message(const Snapshot& snapshot) {
+  return "Snapshot " + format_position(snapshot.position);
+}
+
+std::string format_message(const MediaReport& report) {
+  return fmt::format("MediaReport players={}", report.players.size());
+}
+
+std::string format_command(const MediaSwitch& media) {
+  return "media " + format_media_version(media.version);
+}
+
 std::string format_command(const Cue& cue) {
   return fmt::format("cue actions={}", cue.actions.size());
 }

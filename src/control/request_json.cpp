@@ -136,6 +136,9 @@ boost::json::object encode_request(const Request& request, const Rig& rig) {
       Overloaded{
           [&](const Cue& cue) { json["actions"] = encode_actions(cue, rig); },
           [&](const Cancel& cancel) { json["target_request_id"] = cancel.target_request_id; },
+          [&](const MediaSwitch& media) {
+            json["media_version"] = format_media_version(media.version);
+          },
           [&](const ServiceChange& change) {
             json["surface"] = rig.surfaces.at(change.surface.value).name;
             json["in_service"] = change.in_service;

@@ -1,1 +1,1 @@
-cuelock_add_component(feed DEPENDS cuelock_model)
+cuelock_add_component(feed DEPENDS cuelock_timeline)

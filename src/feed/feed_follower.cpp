@@ -3,11 +3,15 @@
 namespace cuelock {
 namespace {
 
+constexpr int kMaxBatchesPerTick = 16;
+/// A player keeps this many snapshot intervals of older entries, for a sink whose disk is behind.
+constexpr std::int64_t kRetainedIntervalCount = 32;
+
 std::vector<NodeId> list_fallback_sources(const Rig& rig, NodeId id) {
   auto sources = rig.list_nodes(Role::kVoter);
   if (rig.get_role(id) == Role::kPlayer) {
-    sources.push_back(rig.get_player(rig.get_surface(id), 1 - rig.get_slot(id)));
     sources.push_back(rig.get_sink());
+    sources.push_back(rig.get_partner(id));
   }
   return sources;
 }
@@ -17,17 +21,52 @@ std::vector<NodeId> list_fallback_sources(const Rig& rig, NodeId id) {
 FeedFollower::FeedFollower(NodeContext& context, Log initial_log)
     : context_(context),
       log_(std::move(initial_log)),
-      fetcher_(context, log_, list_fallback_sources(context.rig, context.id)) {}
+      snapshots_(context, log_),
+      fetcher_(context, log_, list_fallback_sources(context.rig, context.id)),
+      server_(context, log_, snapshots_) {}
 
 void FeedFollower::receive_update(NodeId source, const FeedUpdate& update, LogPosition release) {
   const auto previous_last = log_.get_last_position();
+  if (contradicts_snapshot(update, release)) log_ = {};
   if (can_merge(update, release)) log_.merge_slice(update.slice);
   if (!log_.contains(previous_last)) context_.record_event("feed_suffix_replaced");
+  if (!log_.contains(snapshots_.get_read_position())) {
+    // A new generation has replaced released entries.
+    if (log_.get_base() != LogPosition()) log_ = {};
+    snapshots_.install_snapshot(std::nullopt);
+  }
   fetcher_.observe_update(source, update, log_.get_last_position() != previous_last);
 }
 
+void FeedFollower::receive_snapshot(const Snapshot& snapshot) {
+  if (snapshot.position <= log_.get_last_position()) return;
+  context_.record_event("snapshot_installed");
+  log_ = Log(snapshot.position);
+  snapshots_.install_snapshot(snapshot);
+}
+
+void FeedFollower::compact_log(LogPosition release) {
+  if (!log_.contains(release)) return;
+  for (int count = 0; count < kMaxBatchesPerTick; ++count) {
+    if (!snapshots_.fold_batch(release.index)) break;
+  }
+  if (context_.id == context_.rig.get_sink()) return;
+  log_.discard_through(snapshots_.get_position().index -
+                       (kRetainedIntervalCount * context_.rig.snapshot_interval));
+}
+
+bool FeedFollower::contradicts_snapshot(const FeedUpdate& update, LogPosition release) const {
+  const auto base = log_.get_base();
+  if (update.release <= std::max(release, base)) return false;
+  const auto offset = base.index - update.slice.previous.index;
+  if (offset < 0 || offset > std::ssize(update.slice.entries))
+    return update.release.index <= base.index;
+  return base.term !=
+         (offset == 0 ? update.slice.previous.term : update.slice.entries[offset - 1].term);
+}
+
 bool FeedFollower::can_merge(const FeedUpdate& update, LogPosition release) const {
-  if (!log_.contains(update.slice.previous)) return false;
+  if (!log_.can_attach(update.slice.previous)) return false;
   const auto conflict = log_.find_conflict(update.slice);
   if (!conflict) return true;
   // A log with a higher last term has every committed entry of this one.

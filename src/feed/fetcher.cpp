@@ -6,7 +6,8 @@ namespace {
 constexpr Duration kFetchTimeout = 3ms;
 constexpr int kFastAttemptCount = 16;
 constexpr Duration kSlowFetchTimeout = 25ms;
-/// A larger gap is fetched from other nodes first, to keep it off the sink's tick thread.
+/// A larger gap is fetched from the current source, not from the sink or the leader that announced
+/// it.
 constexpr std::int64_t kMaxSinkRepairEntryCount = 1024;
 
 }  // namespace
@@ -16,7 +17,7 @@ Fetcher::Fetcher(NodeContext& context, const Log& log, std::vector<NodeId> fallb
       log_(log),
       fallback_sources_(std::move(fallback_sources)),
       next_fallback_(context.id.value),
-      source_(fallback_sources_.at(next_fallback_ % fallback_sources_.size())) {}
+      source_(fallback_sources_.back()) {}
 
 void Fetcher::announce_position(NodeId source, LogPosition position) {
   if (position <= log_.get_last_position()) return;
@@ -26,7 +27,7 @@ void Fetcher::announce_position(NodeId source, LogPosition position) {
     next_fetch_time_ = kDistantPast;
   }
   target_ = std::max(target_, position);
-  if (source != context_.rig.get_sink() ||
+  if (context_.rig.get_role(context_.id) != Role::kPlayer ||
       position.index - log_.get_last_index() <= kMaxSinkRepairEntryCount) {
     source_ = source;
   }
@@ -68,8 +69,8 @@ void Fetcher::query_fallback_source(LogPosition release) {
 
 void Fetcher::send_request(NodeId source, LogPosition release) {
   FetchRequest request{{log_.get_last_position()}};
-  for (const auto position : {matched_, release}) {
-    if (log_.contains(position)) request.positions.push_back(position);
+  for (const auto position : {matched_, release, log_.get_base()}) {
+    if (log_.can_attach(position)) request.positions.push_back(position);
   }
   context_.send_message(source, std::move(request));
 }

@@ -9,7 +9,8 @@ namespace cuelock {
 /// Pulls the entries that a log lacks, one train at a time, from whichever node answers.
 class Fetcher {
  public:
-  /// `fallback_sources` are tried in turn when the node that announced a position does not answer.
+  /// A large gap is first requested from the last of `fallback_sources`. They are tried in turn
+  /// when the node that announced a position does not answer.
   Fetcher(NodeContext& context, const Log& log, std::vector<NodeId> fallback_sources);
 
   /// Records that `source` has `position`.

@@ -19,7 +19,8 @@ std::optional<LogPosition> Log::find_last_timed(LogIndex after, LogIndex last) c
 
 LogSlice Log::copy_slice(LogIndex after, LogIndex last) const {
   CUELOCK_INVARIANT(after <= last && last <= get_last_index());
-  return {get_position(after), {entries_.begin() + after.value, entries_.begin() + last.value}};
+  return {get_position(after),
+          {entries_.begin() + (after - base_.index), entries_.begin() + (last - base_.index)}};
 }
 
 std::vector<LogSlice> Log::copy_train(LogIndex after, LogIndex last) const {
@@ -49,8 +50,15 @@ std::optional<LogIndex> Log::find_conflict(const LogSlice& slice) const {
   return std::nullopt;
 }
 
+void Log::discard_through(LogIndex index) {
+  const auto discarded_count = index - base_.index;
+  if (discarded_count <= 0) return;
+  base_ = get_position(index);
+  entries_.erase(entries_.begin(), entries_.begin() + discarded_count);
+}
+
 void Log::merge_slice(const LogSlice& slice) {
-  CUELOCK_INVARIANT(contains(slice.previous));
+  CUELOCK_INVARIANT(can_attach(slice.previous));
   if (const auto conflict = find_conflict(slice)) truncate_after(*conflict - 1);
   if (const auto missing_count = slice.get_last_index() - get_last_index(); missing_count > 0) {
     entries_.insert(entries_.end(), slice.entries.end() - missing_count, slice.entries.end());

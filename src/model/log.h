@@ -43,18 +43,29 @@ struct LogSlice {
   [[nodiscard]] LogIndex get_last_index() const { return previous.index + std::ssize(entries); }
 };
 
+/// The entries after a base position. Only a snapshot moves the base from the start of the log.
 class Log {
  public:
-  [[nodiscard]] LogIndex get_last_index() const { return LogIndex(entries_.size()); }
+  Log() = default;
+  explicit Log(LogPosition base) : base_(base) {}
+
+  [[nodiscard]] LogPosition get_base() const { return base_; }
+  [[nodiscard]] LogIndex get_last_index() const { return base_.index + std::ssize(entries_); }
   [[nodiscard]] LogPosition get_last_position() const { return get_position(get_last_index()); }
   [[nodiscard]] const LogEntry& get_entry(LogIndex index) const {
-    return entries_.at(static_cast<std::size_t>(index.value - 1));
+    return entries_.at(static_cast<std::size_t>(index - base_.index - 1));
   }
   [[nodiscard]] LogPosition get_position(LogIndex index) const {
-    return {index == LogIndex() ? Term() : get_entry(index).term, index};
+    return index == base_.index ? base_ : LogPosition{get_entry(index).term, index};
   }
+  /// Whether `position` is the base or an entry.
+  [[nodiscard]] bool can_attach(LogPosition position) const {
+    return position.index >= base_.index && position.index <= get_last_index() &&
+           get_position(position.index) == position;
+  }
+  /// Below the base, the result is valid only for a `position` that is known to be committed.
   [[nodiscard]] bool contains(LogPosition position) const {
-    return position.index <= get_last_index() && get_position(position.index) == position;
+    return position.index < base_.index ? position < base_ : can_attach(position);
   }
 
   /// The last timed entry in (`after`, `last`].
@@ -68,12 +79,17 @@ class Log {
   /// The first index at which this log and `slice` have entries of different terms.
   [[nodiscard]] std::optional<LogIndex> find_conflict(const LogSlice& slice) const;
   /// Removes the suffix that conflicts with `slice` and appends the missing entries. Requires
-  /// `contains(slice.previous)`.
+  /// `can_attach(slice.previous)`.
   void merge_slice(const LogSlice& slice);
   void append_entry(LogEntry entry) { entries_.push_back(std::move(entry)); }
-  void truncate_after(LogIndex last) { entries_.resize(static_cast<std::size_t>(last.value)); }
+  void truncate_after(LogIndex last) {
+    entries_.resize(static_cast<std::size_t>(last - base_.index));
+  }
+  /// Moves the base forward to `index`.
+  void discard_through(LogIndex index);
 
  private:
+  LogPosition base_;
   std::deque<LogEntry> entries_;
 };
 

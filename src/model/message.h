@@ -12,6 +12,7 @@
 #include "model/frame_record.h"
 #include "model/log.h"
 #include "model/operation.h"
+#include "model/playback_state.h"
 #include "model/status.h"
 
 namespace cuelock {
@@ -183,6 +184,11 @@ struct RecordRequest {
   ShowFrame frame;
 };
 
+/// From a player to the sink, and aggregated from the sink to the voters.
+struct MediaReport {
+  std::vector<PlayerMedia> players;
+};
+
 // Clock: any node to any node.
 
 struct ClockProbe {
@@ -204,6 +210,6 @@ struct ClockReply {
 using Message =
     std::variant<VoteRequest, VoteReply, AppendRequest, AppendReply, Handover, ForwardedRequests,
                  ReleaseRequest, ReleaseReport, SinkStatus, FeedUpdate, FetchRequest, FrameRecord,
-                 PlayerReport, Tally, RecordRequest, ClockProbe, ClockReply>;
+                 PlayerReport, Tally, RecordRequest, ClockProbe, ClockReply, Snapshot, MediaReport>;
 
 }  // namespace cuelock

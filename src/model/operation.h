@@ -44,6 +44,7 @@ struct StampedRequest {
 struct Refusal {
   RefusalReason reason = RefusalReason::kNone;
   SurfaceSet dark_surfaces;
+  std::vector<NodeId> players_without_media;
   bool operator==(const Refusal&) const = default;
 };
 
@@ -88,6 +89,8 @@ struct UnconfirmedCue {
 struct Outcome {
   LogIndex last_index;
   std::vector<UnconfirmedCue> unconfirmed_cues;  ///< In ascending index order.
+  /// Every request above `last_index` has a later frame. Set by the leader.
+  ShowFrame settled_frame;
   bool operator==(const Outcome&) const = default;
 };
 
@@ -108,7 +111,7 @@ struct TakeoverList {
 using Operation = std::variant<TermStart, Readmit, StampedRequest, RefusedRequest, Reschedule,
                                Outcome, TakeoverList>;
 
-/// True for the operations that determine frames: cues, cancels and reschedules.
+/// True for the operations that determine frames: cues, cancels, media switches and reschedules.
 [[nodiscard]] inline bool is_timed(const Operation& operation) {
   if (const auto* stamped = std::get_if<StampedRequest>(&operation)) {
     return !std::holds_alternative<ServiceChange>(stamped->request.command);

@@ -13,16 +13,19 @@ enum class ReplyStatus : std::uint8_t { kUnconfirmed, kAcknowledged, kRefused };
 enum class RefusalReason : std::uint8_t {
   kNone = 0,
   // Final: decided by the log, so every retry gets the same answer.
-  kTooLate = 1,          ///< No frame within max_delay_frames could be met.
-  kSurfaceDark = 2,      ///< See Reply::failed_surfaces.
-  kUnknownTarget = 3,    ///< A cancel's target is not a cue in the log, or was refused.
-  kCancelTooLate = 4,    ///< A cancel could not take effect before its target's frame.
-  kRequestIdReused = 5,  ///< The log has this request_id with a different command.
-  // Not final: decided by one voter before it forwarded the request.
-  kNoQuorum = 6,
-  kSinkUnavailable = 7,
-  kRecovering = 8,
-  kOverloaded = 9,
+  kTooLate = 1,             ///< No frame within max_delay_frames could be met.
+  kSurfaceDark = 2,         ///< See Reply::failed_surfaces.
+  kUnknownTarget = 3,       ///< A cancel's target is not a cue in the log, or was refused.
+  kCancelTooLate = 4,       ///< A cancel could not take effect before its target's frame.
+  kRequestIdReused = 5,     ///< The log has this request_id with a different command.
+  kMediaMissing = 6,        ///< See Reply::failed_players.
+  kUnknownAsset = 7,        ///< The active media version lacks an asset that the cue plays.
+  kMediaSwitchRefused = 8,  ///< The request followed a media switch that was then refused.
+                            // Not final: decided by one voter before it forwarded the request.
+  kNoQuorum = 128,
+  kSinkUnavailable = 129,
+  kRecovering = 130,
+  kOverloaded = 131,
 };
 
 [[nodiscard]] constexpr bool is_final(RefusalReason reason) {
@@ -41,6 +44,8 @@ struct Reply {
   std::vector<SurfaceId> skipped_surfaces;
   /// Surfaces that did not confirm (kUnconfirmed) or that were dark (kSurfaceDark).
   std::vector<SurfaceId> failed_surfaces;
+  /// Players that lack the version of a media switch (kMediaMissing).
+  std::vector<NodeId> failed_players;
 
   bool operator==(const Reply&) const = default;
 };

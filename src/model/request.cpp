@@ -34,7 +34,8 @@ Result<> validate_action(const Action& action, const Rig& rig, const SurfaceSet&
   }
   auto max_position = kMaxFrameCount;
   if (action.type == ActionType::kPlay) {
-    if (action.asset.value >= rig.assets.size()) {
+    if (action.asset.value >= rig.assets.size() ||
+        rig.assets[action.asset.value].frame_count == 0) {
       return make_error("asset {} is not in the manifest", action.asset.value);
     }
     max_position = rig.assets[action.asset.value].frame_count - 1;
@@ -68,12 +69,26 @@ Result<> validate_command(const ServiceChange& change, const Rig& rig) {
   return make_error("surface {} is not in the rig", change.surface.value);
 }
 
+Result<> validate_command(const MediaSwitch& media, const Rig& rig) {
+  if (media.surfaces != rig.get_all_surfaces())
+    return make_error("a media switch must address every surface");
+  for (const auto frame_count : media.frame_counts) {
+    if (auto result = validate_ranges({{"frame_count", frame_count, kMaxFrameCount}}); !result)
+      return result;
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> validate_request(const Request& request, const Rig& rig) {
   if (auto result = validate_identifier("request_id", request.request_id, 1); !result)
     return result;
   if (auto result = validate_identifier("console", request.console, 0); !result) return result;
+  if (std::holds_alternative<MediaSwitch>(request.command) &&
+      (request.at_frame || request.delay_frames)) {
+    return make_error("a media switch takes neither at_frame nor delay_frames");
+  }
   if (request.at_frame && request.delay_frames) {
     return make_error("at_frame and delay_frames are mutually exclusive");
   }
@@ -101,6 +116,7 @@ std::uint64_t compute_fingerprint(const Request& request) {
                    }
                  },
                  [&](const Cancel& cancel) { hash = hash_bytes(cancel.target_request_id, hash); },
+                 [&](const MediaSwitch& media) { hash = hash_integers(hash, media.version.value); },
                  [&](const ServiceChange& change) {
                    hash = hash_integers(hash, change.surface.value, change.in_service);
                  },
@@ -109,7 +125,15 @@ std::uint64_t compute_fingerprint(const Request& request) {
   return hash;
 }
 
+MediaSwitch make_media_switch(const Rig& rig, MediaVersion version,
+                              const std::vector<Asset>& assets) {
+  MediaSwitch media{version, {}, rig.get_all_surfaces()};
+  for (const auto& asset : assets) media.frame_counts.push_back(asset.frame_count);
+  return media;
+}
+
 SurfaceSet get_addressed_surfaces(const Request& request) {
+  if (const auto* media = std::get_if<MediaSwitch>(&request.command)) return media->surfaces;
   SurfaceSet surfaces;
   if (const auto* cue = std::get_if<Cue>(&request.command)) {
     for (const auto& action : cue->actions) surfaces = surfaces | action.surfaces;

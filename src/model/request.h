@@ -54,7 +54,27 @@ struct ServiceChange {
   bool operator==(const ServiceChange&) const = default;
 };
 
-using Command = std::variant<Cue, Cancel, ServiceChange>;
+/// Activates a media version on one frame everywhere. It cannot be scheduled ahead.
+struct MediaSwitch {
+  MediaVersion version;
+  /// Indexed by AssetId; 0 for an asset that the version lacks.
+  std::vector<std::int64_t> frame_counts;
+  /// Every surface of the rig.
+  SurfaceSet surfaces;
+
+  [[nodiscard]] std::int64_t get_frame_count(AssetId asset) const {
+    return asset.value < frame_counts.size() ? frame_counts[asset.value] : 0;
+  }
+  bool operator==(const MediaSwitch&) const = default;
+};
+
+[[nodiscard]] MediaSwitch make_media_switch(const Rig& rig, MediaVersion version,
+                                            const std::vector<Asset>& assets);
+[[nodiscard]] inline MediaSwitch get_initial_media(const Rig& rig) {
+  return make_media_switch(rig, rig.media_version, rig.assets);
+}
+
+using Command = std::variant<Cue, Cancel, ServiceChange, MediaSwitch>;
 
 /// The one type to which every control protocol translates its input.
 struct Request {
@@ -74,7 +94,7 @@ struct Request {
 /// A hash of the command and its timing. A retry has the same fingerprint from any console.
 [[nodiscard]] std::uint64_t compute_fingerprint(const Request& request);
 
-/// The surfaces of a cue's actions; empty for other commands.
+/// The surfaces of a cue's actions or a media switch; empty for other commands.
 [[nodiscard]] SurfaceSet get_addressed_surfaces(const Request& request);
 
 }  // namespace cuelock

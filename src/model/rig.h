@@ -39,6 +39,9 @@ struct Rig {
   /// The version of `assets`, with which the show starts.
   MediaVersion media_version;
 
+  /// The number of entries by which a snapshot advances. The simulator varies it.
+  std::int64_t snapshot_interval = 64;
+
   [[nodiscard]] std::size_t get_node_count() const {
     return voter_count + 1 + (surfaces.size() * kSlotCount);
   }
@@ -51,6 +54,9 @@ struct Rig {
   }
   [[nodiscard]] std::size_t get_slot(NodeId player) const {
     return (player - get_sink() - 1) % kSlotCount;
+  }
+  [[nodiscard]] NodeId get_partner(NodeId player) const {
+    return get_player(get_surface(player), 1 - get_slot(player));
   }
   [[nodiscard]] Role get_role(NodeId node) const;
   [[nodiscard]] std::vector<NodeId> list_nodes(Role role) const;

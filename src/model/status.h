@@ -37,6 +37,12 @@ struct SurfaceStatus {
   bool operator==(const SurfaceStatus&) const = default;
 };
 
+struct PlayerMedia {
+  NodeId player;
+  MediaStatus status;
+  bool operator==(const PlayerMedia&) const = default;
+};
+
 /// What one voter or the sink knows about the cluster.
 struct ClusterStatus {
   /// A cue for all surfaces would be accepted.
@@ -60,6 +66,11 @@ struct ClusterStatus {
   Duration clock_error{};
   SurfaceSet out_of_service;
   std::vector<SurfaceStatus> surfaces;  ///< Indexed by SurfaceId; always complete.
+  /// The active version and, on voters, the one before it (0: none).
+  MediaVersion media_version;
+  MediaVersion previous_media_version;
+  /// The running players, in ascending order.
+  std::vector<PlayerMedia> players;
 
   /// Sets `ready` and `redundant` from the other fields and whether the leader accepts cues.
   void derive_readiness(const Rig& rig, bool accepting);

@@ -14,15 +14,15 @@ constexpr std::array<std::int64_t, 2> kPrefetchDistances{2, 8};
 
 }  // namespace
 
-std::optional<std::uint64_t> compose_frame(const SurfaceState& state, ShowFrame frame,
+std::optional<std::uint64_t> compose_frame(const PlaybackState& state, ShowFrame frame,
                                            MediaSource& media, Renderer& renderer) {
   boost::container::static_vector<std::string_view, kLayerCount> media_frames;
   boost::container::static_vector<std::uint64_t, kLayerCount * kHashedWordsPerLayer> words;
   bool complete = true;
   for (std::size_t index = 0; index < kLayerCount; ++index) {
     const auto& layer = state.layers[index];
-    if (!layer || layer->get_opacity(frame) == 0) continue;
-    const auto position = layer->get_position(frame);
+    if (get_opacity(layer, frame) == 0) continue;
+    const auto position = get_position(layer, frame, state.media.version);
     const auto bytes = media.request_frame(position);
     if (!bytes) {
       complete = false;
@@ -31,7 +31,7 @@ std::optional<std::uint64_t> compose_frame(const SurfaceState& state, ShowFrame 
     media_frames.push_back(*bytes);
     words.insert(words.end(),
                  {index, position.asset.value, static_cast<std::uint64_t>(position.frame),
-                  static_cast<std::uint64_t>(layer->get_opacity(frame)), 0});
+                  static_cast<std::uint64_t>(get_opacity(layer, frame)), 0});
   }
   if (!complete) return std::nullopt;
   renderer.render_frame({media_frames.data(), media_frames.size()});
@@ -42,10 +42,11 @@ std::optional<std::uint64_t> compose_frame(const SurfaceState& state, ShowFrame 
   return hash_words({words.data(), words.size()});
 }
 
-void prefetch_layers(const SurfaceState& state, ShowFrame frame, MediaSource& media) {
+void prefetch_layers(const PlaybackState& state, ShowFrame frame, MediaSource& media) {
   for (const auto distance : kPrefetchDistances) {
     for (const auto& layer : state.layers) {
-      if (layer) media.request_frame(layer->get_position(frame + distance));
+      if (!layer.empty())
+        media.request_frame(get_position(layer, frame + distance, state.media.version));
     }
   }
 }

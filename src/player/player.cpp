@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
-#include "feed/feed_source.h"
+#include "model/media_table.h"
 #include "player/compositor.h"
 
 namespace cuelock {
@@ -24,13 +24,17 @@ Player::Player(NodeContext& context, MediaSource& media, Renderer& renderer)
       clock_(context, {}),
       feed_(context, {}),
       log_(feed_.get_log()),
-      timeline_(context, log_, context.rig.get_surface(context.id)) {}
+      timeline_(context, log_, feed_.get_snapshots()) {}
 
 void Player::receive_message(const Origin& origin, const Message& message) {
   std::visit(Overloaded{
                  [&](const FeedUpdate& update) { handle_update(origin, update); },
                  [&](const FetchRequest& request) {
-                   serve_fetch(context_, origin.node, request, log_, release_);
+                   feed_.get_server().serve_fetch(origin.node, request, release_);
+                 },
+                 [&](const Snapshot& snapshot) {
+                   feed_.receive_snapshot(snapshot);
+                   validate_release();
                  },
                  [&](const Tally& tally) { fence_ = tally.fence; },
                  [&](const RecordRequest& request) {
@@ -45,10 +49,7 @@ void Player::receive_message(const Origin& origin, const Message& message) {
 
 void Player::handle_update(const Origin& origin, const FeedUpdate& update) {
   feed_.receive_update(origin.node, update, release_);
-  if (!log_.contains(release_)) {
-    context_.record_event("released_entries_replaced");
-    release_ = {};
-  }
+  validate_release();
   announced_release_ = std::max(announced_release_, update.release);
   adopt_release(update.release);
   adopt_release(announced_release_);
@@ -58,6 +59,12 @@ void Player::handle_update(const Origin& origin, const FeedUpdate& update) {
   if (origin.delivery == Delivery::kDeferred) return;
   report_delivery_ = Delivery::kUrgent;
   if (origin.node == context_.rig.get_sink()) next_report_time_ = context_.now;
+}
+
+void Player::validate_release() {
+  if (log_.contains(release_)) return;
+  context_.record_event("released_entries_replaced");
+  release_ = {};
 }
 
 void Player::adopt_release(LogPosition release) {
@@ -90,14 +97,17 @@ void Player::check_overdue_release(ShowFrame frame) {
 }
 
 void Player::render_frame(ShowFrame frame) {
-  const auto& schedule = timeline_.advance_to(frame);
-  const auto& history = schedule.get_history();
+  const auto& state = timeline_.advance_to(frame);
+  const auto& history = state.history;
+  report_media(state.media.version);
+  if (state.last_executed.frame > frame || missing_version_ == state.media.version) return;
   // A release that arrives after the render start can still make the deadline: render again.
   if (!record_ || record_->show_frame != frame || !history.matches(*record_)) {
-    const auto content_hash = compose_frame(schedule.get_surface_state(), frame, media_, renderer_);
-    prefetch_layers(schedule.get_surface_state(), frame, media_);
+    const auto content_hash = compose_frame(state, frame, media_, renderer_);
+    prefetch_layers(state, frame, media_);
     if (!content_hash) return;
     check_overdue_release(frame);
+    feed_.compact_log(release_);
     record_ = {frame, Epoch(), history.cue_sequence, history.hash, *content_hash};
   }
   const auto epoch =
@@ -106,6 +116,17 @@ void Player::render_frame(ShowFrame frame) {
     record_->epoch = epoch;
     context_.send_message(context_.rig.get_sink(), *record_, Delivery::kDeferred);
   }
+}
+
+void Player::report_media(MediaVersion version) {
+  media_.select_version(version);
+  if (context_.now < next_media_report_time_) return;
+  next_media_report_time_ = context_.now + kMediaReportInterval;
+  auto status = media_.get_status();
+  missing_version_.reset();
+  if (status.phase == MediaPhase::kMissing) missing_version_ = status.version;
+  context_.send_message(context_.rig.get_sink(), MediaReport{{{context_.id, std::move(status)}}},
+                        Delivery::kDeferred);
 }
 
 void Player::report_progress(ShowFrame frame) {
@@ -133,7 +154,7 @@ LogPosition Player::find_held_position(ShowFrame frame) {
   for (const auto& need : media_needs_) {
     if (need.last_index > release_.index) held_index = std::min(held_index, need.first_index - 1);
   }
-  return log_.get_position(std::max(held_index, release_.index));
+  return log_.get_position(std::max({held_index, release_.index, log_.get_base().index}));
 }
 
 }  // namespace cuelock

@@ -20,9 +20,11 @@ class Player final : public Node {
 
  private:
   void handle_update(const Origin& origin, const FeedUpdate& update);
+  void validate_release();
   void adopt_release(LogPosition release);
   void check_overdue_release(ShowFrame frame);
   void render_frame(ShowFrame frame);
+  void report_media(MediaVersion version);
   void report_progress(ShowFrame frame);
   /// Also starts loading the media of upcoming cues.
   [[nodiscard]] LogPosition find_held_position(ShowFrame frame);
@@ -44,6 +46,10 @@ class Player final : public Node {
   /// The media that upcoming cues still lack, and the log and frame from which it was derived.
   std::vector<MediaNeed> media_needs_;
   std::pair<LogPosition, ShowFrame> media_needs_key_;
+
+  /// Set while this player has no manifest of the active version. It then sends no records.
+  std::optional<MediaVersion> missing_version_;
+  LocalTime next_media_report_time_ = kDistantPast;
 
   Fence fence_;
   std::optional<FrameRecord> record_;

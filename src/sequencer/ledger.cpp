@@ -11,6 +11,14 @@ const RequestRecord* LedgerState::find_request(const std::string& request_id) co
   return found == requests.end() ? nullptr : &found->second;
 }
 
+MediaVersion LedgerState::get_previous_media_version() const {
+  MediaVersion previous;
+  for (const auto& [index, media] : media_switches) {
+    if (media.version != get_media().version) previous = media.version;
+  }
+  return previous;
+}
+
 Ledger::Ledger(NodeContext& context, const Log& log) : context_(context), log_(log) {
   reset_state();
   follow_log();
@@ -19,6 +27,7 @@ Ledger::Ledger(NodeContext& context, const Log& log) : context_(context), log_(l
 void Ledger::reset_state() {
   position_ = {};
   state_ = {};
+  state_.media_switches[LogIndex()] = get_initial_media(context_.rig);
   state_.epochs.resize(context_.rig.surfaces.size());
 }
 
@@ -57,6 +66,8 @@ void Ledger::refuse_request(const RefusedRequest& refused) {
   record.reply.assigned_frame = {};
   record.reply.skipped_surfaces.clear();
   record.reply.failed_surfaces = refused.refusal.dark_surfaces.to_vector();
+  record.reply.failed_players = refused.refusal.players_without_media;
+  state_.media_switches.erase(record.reply.log_index);
 }
 
 void Ledger::apply_operation(StampedRequest& stamped) {
@@ -67,6 +78,8 @@ void Ledger::apply_operation(StampedRequest& stamped) {
     if (!request.at_frame && !request.delay_frames) {
       state_.minimum_frame = std::max(state_.minimum_frame, stamped.assigned_frame);
     }
+    if (const auto* media = std::get_if<MediaSwitch>(&request.command))
+      state_.media_switches[position_.index] = *media;
     state_.undecided.push_back({position_, std::move(stamped)});
     return;
   }
@@ -109,6 +122,7 @@ void Ledger::apply_operation(const Reschedule& reschedule) {
 
 void Ledger::apply_operation(const Outcome& outcome) {
   state_.decided_index = outcome.last_index;
+  state_.minimum_frame = std::max(state_.minimum_frame, outcome.settled_frame + 1);
   state_.release_index = std::max(state_.release_index, outcome.last_index);
   for (auto& undecided = state_.undecided;
        !undecided.empty() && undecided.front().position.index <= outcome.last_index;

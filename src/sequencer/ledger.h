@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <string>
 #include <unordered_map>
@@ -39,6 +40,12 @@ struct LedgerState {
   /// The last logged epoch of each surface.
   std::vector<Epoch> epochs;
 
+  /// The media switches that were not refused, by index. The initial version has index 0.
+  std::map<LogIndex, MediaSwitch> media_switches;
+
+  [[nodiscard]] const MediaSwitch& get_media() const { return media_switches.rbegin()->second; }
+  /// The last version other than the active one, or 0.
+  [[nodiscard]] MediaVersion get_previous_media_version() const;
   [[nodiscard]] const RequestRecord* find_request(const std::string& request_id) const;
 };
 

@@ -12,11 +12,13 @@ constexpr std::size_t kMaxUndecidedCount = 8192;
 }  // namespace
 
 Sequencer::Sequencer(NodeContext& context, VoterStore& store, Ledger& ledger,
-                     const ClockFollower& clock, LogIndex release_index)
+                     const ClockFollower& clock, const MediaTable& media_table,
+                     LogIndex release_index)
     : context_(context),
       store_(store),
       ledger_(ledger),
       clock_(clock),
+      media_table_(media_table),
       link_(context),
       request_{.leader = context.id, .round = {store.get_term(), 1}},
       release_index_(std::max(release_index, ledger.get_state().release_index)) {}
@@ -91,7 +93,7 @@ bool Sequencer::is_accepting() const {
 
 StampInputs Sequencer::get_stamp_inputs() const {
   return {context_.rig, ledger_.get_state(), clock_.get_estimate()->to_show_time(context_.now),
-          dark_surfaces_};
+          dark_surfaces_, media_table_};
 }
 
 LogIndex Sequencer::append_operation(Operation operation) {
@@ -121,7 +123,12 @@ void Sequencer::append_outcome(Outcome outcome) {
   } else if (outcome.last_index < ledger.undecided.front().position.index) {
     return;
   }
-  append_operation(outcome);
+  outcome.settled_frame = context_.rig.frame_rate.get_frame_at(get_stamp_inputs().now);
+  for (const auto& [position, stamped] : ledger.undecided) {
+    if (position.index <= outcome.last_index) continue;
+    outcome.settled_frame = std::min(outcome.settled_frame, stamped.assigned_frame - 1);
+  }
+  append_operation(std::move(outcome));
 }
 
 void Sequencer::update_optional_surfaces() {

@@ -16,7 +16,7 @@ class Sequencer {
  public:
   /// `release_index` is the highest release that this voter has heard of and has in its log.
   Sequencer(NodeContext& context, VoterStore& store, Ledger& ledger, const ClockFollower& clock,
-            LogIndex release_index);
+            const MediaTable& media_table, LogIndex release_index);
 
   /// Stamps and appends a request. Drops it if it is a duplicate or cannot be stamped now; the
   /// voter that received it repeats it until it is in the log.
@@ -45,6 +45,7 @@ class Sequencer {
   VoterStore& store_;
   Ledger& ledger_;
   const ClockFollower& clock_;
+  const MediaTable& media_table_;
   SinkLink link_;
   /// The state of the current round, in the form in which the sink receives it.
   ReleaseRequest request_;

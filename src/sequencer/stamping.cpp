@@ -26,10 +26,27 @@ std::optional<Refusal> find_refusal(const StampedRequest& stamped, ShowFrame fra
   return std::nullopt;
 }
 
+std::optional<Refusal> find_media_refusal(const StampedRequest& stamped,
+                                          const StampInputs& inputs) {
+  if (const auto* media = std::get_if<MediaSwitch>(&stamped.request.command)) {
+    auto players =
+        inputs.media_table.list_players_without(media->version, stamped.get_required_surfaces());
+    if (!players.empty()) return Refusal{RefusalReason::kMediaMissing, {}, std::move(players)};
+  } else if (const auto* cue = std::get_if<Cue>(&stamped.request.command)) {
+    for (const auto& action : cue->actions) {
+      if (action.type == ActionType::kPlay &&
+          inputs.ledger.get_media().get_frame_count(action.asset) == 0) {
+        return Refusal{RefusalReason::kUnknownAsset};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Operation stamp_request(const ReceivedRequest& received, const StampInputs& inputs) {
-  const auto& [rig, ledger, now, dark_surfaces] = inputs;
+  const auto& [rig, ledger, now, dark_surfaces, media_table] = inputs;
   const auto& request = received.request;
   StampedRequest stamped{.request = request};
   if (std::holds_alternative<ServiceChange>(request.command)) return stamped;
@@ -55,6 +72,9 @@ Operation stamp_request(const ReceivedRequest& received, const StampInputs& inpu
   if (const auto refusal = find_refusal(stamped, stamped.assigned_frame, inputs)) {
     return RefusedRequest{std::move(stamped), *refusal};
   }
+  if (const auto refusal = find_media_refusal(stamped, inputs)) {
+    return RefusedRequest{std::move(stamped), *refusal};
+  }
   return stamped;
 }
 
@@ -66,10 +86,14 @@ Reschedule make_reschedule(LogIndex release_index, int miss_count, const StampIn
       release_index,
       inputs.rig.get_first_open_frame(inputs.now + kMinReleaseBudget) + backoff_frames,
       inputs.ledger.out_of_service};
+  bool media_switch_refused = false;
   for (const auto& [position, stamped] : inputs.ledger.undecided) {
     if (position.index <= release_index) continue;
     const auto frame = std::max(stamped.assigned_frame, reschedule.frame);
-    if (const auto refusal = find_refusal(stamped, frame, inputs)) {
+    if (media_switch_refused) {
+      reschedule.refused_entries.push_back({position.index, {RefusalReason::kMediaSwitchRefused}});
+    } else if (const auto refusal = find_refusal(stamped, frame, inputs)) {
+      media_switch_refused = std::holds_alternative<MediaSwitch>(stamped.request.command);
       reschedule.refused_entries.push_back({position.index, *refusal});
     }
   }

@@ -2,6 +2,7 @@
 
 // The rules that choose a request's frame or refuse it, as pure functions.
 
+#include "model/media_table.h"
 #include "sequencer/ledger.h"
 
 namespace cuelock {
@@ -12,6 +13,7 @@ struct StampInputs {
   const LedgerState& ledger;
   ShowTime now;
   SurfaceSet dark_surfaces;
+  const MediaTable& media_table;
 };
 
 /// Returns a StampedRequest or a RefusedRequest.

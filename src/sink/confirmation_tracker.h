@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "timeline/timed_request.h"
+#include "timeline/request_queue.h"
 
 namespace cuelock {
 

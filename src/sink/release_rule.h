@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "sink/player_table.h"
-#include "timeline/timed_request.h"
+#include "timeline/request_queue.h"
 
 namespace cuelock {
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
-#include "feed/feed_source.h"
 #include "sink/release_rule.h"
 
 namespace cuelock {
@@ -31,10 +30,11 @@ Sink::Sink(NodeContext& context, Disk& disk, TickRecorder& recorder)
       clock_(context, store_.get_clock_bound(), get_marked_time(store_, context.rig)),
       feed_(context, store_.get_stored_log()),
       log_(feed_.get_log()),
-      timeline_(context, log_, std::nullopt,
+      timeline_(context, log_, feed_.get_snapshots(),
                 [this](const TimedRequest& request) { confirmations_.add_request(request); }),
       switcher_(context),
       players_(context),
+      media_table_(context),
       leader_link_(context),
       announcer_(context, players_, switcher_, confirmations_) {}
 
@@ -51,8 +51,13 @@ void Sink::receive_message(const Origin& origin, const Message& message) {
           [&](const FeedUpdate& update) { feed_.receive_update(origin.node, update, release); },
           [&](const FetchRequest& request) {
             // Voters take the entries up to `release` for committed.
-            if (log_.contains(release)) serve_fetch(context_, origin.node, request, log_, release);
+            if (log_.contains(release))
+              feed_.get_server().serve_fetch(origin.node, request, release);
           },
+          [&](const Snapshot& snapshot) {
+            if (!presenting_) feed_.receive_snapshot(snapshot);
+          },
+          [&](const MediaReport& report) { media_table_.merge_report(report); },
           [&](const ClockProbe& probe) { clock_.answer_probe(origin, probe); },
           [&](const ClockReply& reply) { clock_.receive_reply(origin, reply); },
           [](const auto&) {},
@@ -129,7 +134,7 @@ bool Sink::is_warm_up_over() {
   warm_up_start_ = std::min(warm_up_start_, context_.now);
   const auto timeout = clock_.is_inherited() ? kRestartWarmUpTimeout : kColdWarmUpTimeout;
   const auto delivered =
-      switcher_.find_delivered(open_tick_, timeline_.advance_to(open_tick_).get_history());
+      switcher_.find_delivered(open_tick_, timeline_.advance_to(open_tick_).history);
   return context_.now - warm_up_start_ >= timeout || confirmations_.has_cue_at(open_tick_) ||
          std::ranges::count(delivered, true) == std::ssize(context_.rig.list_nodes(Role::kPlayer));
 }
@@ -138,7 +143,7 @@ SurfaceSet Sink::present_tick(Duration lateness) {
   const auto release = store_.get_release();
   store_.write_marker(release, open_tick_);
   const auto previous_statuses = switcher_.get_statuses();
-  auto records = switcher_.close_tick(open_tick_, timeline_.advance_to(open_tick_).get_history(),
+  auto records = switcher_.close_tick(open_tick_, timeline_.advance_to(open_tick_).history,
                                       lateness > context_.rig.frame_rate.get_period());
   if (switcher_.get_statuses() != previous_statuses) next_status_time_ = context_.now;
 
@@ -167,8 +172,9 @@ void Sink::repair_losses() {
   if (repair_count_ == previous_count) return;
   announcer_.repeat_release(repair_count_ == kRepairPercentages.size());
   if (!presenting_) return;
+  if (repair_count_ == 1) feed_.compact_log(store_.get_release());
   // The cutoff of the open tick has passed, so no release can change its history.
-  switcher_.request_missing_records(open_tick_, timeline_.advance_to(open_tick_).get_history());
+  switcher_.request_missing_records(open_tick_, timeline_.advance_to(open_tick_).history);
 }
 
 void Sink::release_entries() {
@@ -189,6 +195,8 @@ void Sink::report_to_voters() {
        has_current_release() ? confirmations_.get_outcome(request.decided_index, release.index)
                              : Outcome(),
        get_dark_surfaces()});
+  if (context_.check_interval(next_media_report_time_, kMediaReportInterval))
+    media_table_.send_to_voters();
   if (context_.check_interval(next_status_time_, kStatusInterval)) {
     context_.multicast_message(
         context_.rig.list_nodes(Role::kVoter),
@@ -206,7 +214,9 @@ ClusterStatus Sink::get_status() const {
                        .last_index = log_.get_last_index(),
                        .release_index = store_.get_release().index,
                        .out_of_service = request.out_of_service,
-                       .surfaces = switcher_.get_statuses()};
+                       .surfaces = switcher_.get_statuses(),
+                       .media_version = timeline_.get_state().media.version,
+                       .players = media_table_.list_players()};
   if (clock_.is_running()) status.show_frame = get_frame_at(context_.now);
   if (leader_link_.is_leader_reachable()) {
     status.leader = request.leader;

@@ -2,6 +2,7 @@
 
 #include "clock/reference_clock.h"
 #include "feed/feed_follower.h"
+#include "model/media_table.h"
 #include "sink/announcer.h"
 #include "sink/confirmation_tracker.h"
 #include "sink/leader_link.h"
@@ -57,6 +58,7 @@ class Sink final : public Node {
   Timeline timeline_;
   Switcher switcher_;
   PlayerTable players_;
+  MediaTable media_table_;
   LeaderLink leader_link_;
   Announcer announcer_;
 
@@ -67,6 +69,7 @@ class Sink final : public Node {
   bool presenting_ = false;
   LocalTime warm_up_start_ = kDistantFuture;
 
+  LocalTime next_media_report_time_ = kDistantPast;
   LocalTime next_status_time_ = kDistantPast;
 };
 

@@ -23,9 +23,10 @@ void SinkStore::write_marker(LogPosition release, ShowFrame tick) {
 
 void SinkStore::store_released(const Log& log, const ClockBound& clock_bound) {
   const auto stored = file_.get_log().get_last_position();
-  if (stored < release_ && log.contains(release_)) {
-    file_.merge_slice(
-        log.copy_slice(log.contains(stored) ? stored.index : LogIndex(), release_.index));
+  const auto after = log.can_attach(stored) ? stored.index : LogIndex();
+  // After a snapshot the file cannot be continued. It stays a valid lower bound.
+  if (stored < release_ && log.can_attach(release_) && after >= log.get_base().index) {
+    file_.merge_slice(log.copy_slice(after, release_.index));
   }
   file_.get_hard_state().clock_bound = clock_bound;
   file_.finish_write();

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "model/node.h"
-#include "timeline/cue_schedule.h"
 
 namespace cuelock {
 

@@ -3,8 +3,7 @@
 #include <deque>
 #include <functional>
 
-#include "model/node.h"
-#include "timeline/cue_schedule.h"
+#include "timeline/snapshot_builder.h"
 
 namespace cuelock {
 
@@ -12,26 +11,30 @@ namespace cuelock {
 ///
 /// The evaluation is incremental. Whenever new information contradicts what has been executed (a
 /// release that arrives after its frame, a replaced entry, a clock that steps back), it starts
-/// again from the first entry, so the result never depends on the order in which this node learned
+/// again from the snapshot, so the result never depends on the order in which this node learned
 /// things.
 class Timeline {
  public:
   /// Called for each request whose frame becomes final, and again after a rebuild.
   using ReleaseObserver = std::function<void(const TimedRequest&)>;
 
-  Timeline(NodeContext& context, const Log& log, std::optional<SurfaceId> surface,
+  Timeline(NodeContext& context, const Log& log, const SnapshotBuilder& snapshots,
            ReleaseObserver observer = {});
 
   /// Reads the changes to the log. `release_index` must be in it.
   void follow_log(LogIndex release_index);
-  /// Executes the released cues up to `frame`.
-  const CueSchedule& advance_to(ShowFrame frame);
+  /// Executes the released cues up to `frame`. The state is of a later frame only if the show clock
+  /// has gone back past the snapshot.
+  const PlaybackState& advance_to(ShowFrame frame);
 
-  [[nodiscard]] std::span<const TimedRequest> get_unreleased() const { return unreleased_; }
+  [[nodiscard]] const PlaybackState& get_state() const { return schedule_.get_state(); }
+  [[nodiscard]] std::span<const TimedRequest> get_unreleased() const {
+    return unreleased_.get_requests();
+  }
   /// `last_index` of the last released Outcome.
   [[nodiscard]] LogIndex get_decided_index() const { return decided_index_; }
   [[nodiscard]] std::vector<MediaNeed> list_media_needs(ShowFrame horizon) const {
-    return schedule_.list_media_needs(unreleased_, horizon);
+    return schedule_.list_media_needs(get_unreleased(), horizon);
   }
 
  private:
@@ -44,18 +47,18 @@ class Timeline {
 
   void read_log(LogIndex release_index);
   void read_entries(LogIndex last);
-  void apply_reschedule(const Reschedule& reschedule);
+
   void finalize_requests(LogIndex last);
   void request_rebuild(LogIndex release_index);
   void rebuild_state(LogIndex release_index);
 
   NodeContext& context_;
   const Log& log_;
-  std::optional<SurfaceId> surface_;
+  const SnapshotBuilder& snapshots_;
   ReleaseObserver observer_;
 
   CueSchedule schedule_;
-  std::vector<TimedRequest> unreleased_;
+  RequestQueue unreleased_;
   std::deque<Declaration> declarations_;
   LogPosition read_position_;
   /// Requests up to here are in `schedule_`. A declaration can take it past `release_index_`.

@@ -6,6 +6,8 @@ namespace cuelock {
 namespace {
 
 constexpr Duration kSinkStatusTimeout = 350ms;
+constexpr std::int64_t kMaxSnapshotBacklog = 4096;
+constexpr Duration kSnapshotBatchInterval = 500us;
 constexpr Duration kForcedRecoveryWindow = 5s;
 
 }  // namespace
@@ -20,33 +22,36 @@ Voter::Voter(NodeContext& context, Disk& disk)
       ledger_(context, log_),
       gateway_(context, ledger_.get_state()),
       publisher_(context, log_, sink_status_.surfaces),
+      snapshots_(context, log_),
+      server_(context, log_, snapshots_),
+      media_table_(context),
       sink_fetcher_(context, log_, {context.rig.get_sink()}) {
   sink_status_.surfaces.resize(context.rig.surfaces.size());
 }
 
 void Voter::receive_message(const Origin& origin, const Message& message) {
-  std::visit(Overloaded{
-                 [&](const ForwardedRequests& batch) {
-                   if (!sequencer_) return;
-                   for (const auto& received : batch.requests) sequencer_->submit_request(received);
-                 },
-                 [&](const ReleaseRequest& request) {
-                   context_.send_message(context_.rig.get_sink(), request);
-                 },
-                 [&](const ReleaseReport& report) { handle_release_report(origin, report); },
-                 [&](const SinkStatus& status) { handle_sink_status(status); },
-                 [&](const FeedUpdate& update) { adopt_released_entries(update); },
-                 [&](const FetchRequest& request) {
-                   serve_fetch(context_, origin.node, request, log_, release_);
-                 },
-                 [&](const ClockProbe& probe) { clock_.answer_probe(origin, probe); },
-                 [&](const ClockReply& reply) { clock_.receive_reply(origin, reply); },
-                 [&](const auto&) {
-                   raft_.receive_message(origin, message);
-                   drop_stale_sequencer();
-                 },
-             },
-             message);
+  std::visit(
+      Overloaded{
+          [&](const ForwardedRequests& batch) {
+            if (!sequencer_) return;
+            for (const auto& received : batch.requests) sequencer_->submit_request(received);
+          },
+          [&](const ReleaseRequest& request) {
+            context_.send_message(context_.rig.get_sink(), request);
+          },
+          [&](const ReleaseReport& report) { handle_release_report(origin, report); },
+          [&](const SinkStatus& status) { handle_sink_status(status); },
+          [&](const FeedUpdate& update) { adopt_released_entries(update); },
+          [&](const FetchRequest& request) { server_.serve_fetch(origin.node, request, release_); },
+          [&](const MediaReport& report) { media_table_.merge_report(report); },
+          [&](const ClockProbe& probe) { clock_.answer_probe(origin, probe); },
+          [&](const ClockReply& reply) { clock_.receive_reply(origin, reply); },
+          [&](const auto&) {
+            raft_.receive_message(origin, message);
+            drop_stale_sequencer();
+          },
+      },
+      message);
 }
 
 void Voter::handle_release_report(const Origin& origin, const ReleaseReport& report) {
@@ -102,7 +107,7 @@ void Voter::poll() {
 
   drop_stale_sequencer();
   if (raft_.is_leader() && !sequencer_) {
-    sequencer_.emplace(context_, store_, ledger_, clock_,
+    sequencer_.emplace(context_, store_, ledger_, clock_, media_table_,
                        log_.contains(release_) ? release_.index : LogIndex());
   }
   poll_gateway();
@@ -111,6 +116,17 @@ void Voter::poll() {
   raft_.flush({release_, sequencer_ && sequencer_->is_accepting(), clock_.get_bound()});
   publisher_.publish_entries(raft_.get_healthy_voters(), raft_.is_leader(),
                              raft_.get_commit_index(), release_);
+  advance_snapshot();
+}
+
+void Voter::advance_snapshot() {
+  if (!log_.contains(snapshots_.get_read_position())) snapshots_.install_snapshot(std::nullopt);
+  if (!log_.contains(release_)) return;
+  // Cues in progress come first, unless they never stop.
+  const auto backlog = release_.index - snapshots_.get_read_position().index;
+  if (!ledger_.get_state().undecided.empty() && backlog < kMaxSnapshotBacklog) return;
+  if (snapshots_.fold_batch(release_.index))
+    context_.wake_at(context_.now + kSnapshotBatchInterval);
 }
 
 void Voter::drop_stale_sequencer() {
@@ -161,7 +177,10 @@ ClusterStatus Voter::get_status() const {
                        .release_index = release_.index,
                        .show_frame = clock_.get_frame_at(context_.now),
                        .out_of_service = ledger_.get_state().out_of_service,
-                       .surfaces = sink_status_.surfaces};
+                       .surfaces = sink_status_.surfaces,
+                       .media_version = ledger_.get_state().get_media().version,
+                       .previous_media_version = ledger_.get_state().get_previous_media_version(),
+                       .players = media_table_.list_players()};
   if (status.leader) status.healthy_voters = raft_.get_healthy_voters();
   if (const auto* estimate = clock_.get_estimate())
     status.clock_error = estimate->get_error(context_.now);

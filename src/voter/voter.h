@@ -3,7 +3,8 @@
 #include <optional>
 
 #include "consensus/raft.h"
-#include "feed/feed_source.h"
+#include "feed/feed_publisher.h"
+#include "feed/feed_server.h"
 #include "feed/fetcher.h"
 #include "sequencer/sequencer.h"
 #include "voter/gateway.h"
@@ -35,6 +36,7 @@ class Voter final : public Node {
   void adopt_released_entries(const FeedUpdate& update);
   void drop_stale_sequencer();
   void poll_gateway();
+  void advance_snapshot();
 
   [[nodiscard]] bool is_sink_reachable() const;
   [[nodiscard]] bool lacks_released_entries() const;
@@ -50,6 +52,9 @@ class Voter final : public Node {
   Gateway gateway_;
   SinkStatus sink_status_;
   FeedPublisher publisher_;
+  SnapshotBuilder snapshots_;
+  FeedServer server_;
+  MediaTable media_table_;
   Fetcher sink_fetcher_;
   std::optional<Sequencer> sequencer_;
 

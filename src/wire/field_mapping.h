@@ -9,7 +9,9 @@
 #include <array>
 #include <boost/preprocessor/seq/for_each.hpp>
 #include <boost/preprocessor/variadic/to_seq.hpp>
+#include <memory>
 #include <optional>
+#include <ranges>
 #include <string>
 #include <type_traits>
 #include <variant>
@@ -68,18 +70,35 @@ struct Scalar<VoterSet> {
   static VoterSet decode(std::uint64_t bits) { return {bits}; }
 };
 
+template <typename Value>
+concept IsScalar = requires { sizeof(Scalar<Value>); };
+
 /// Specialised by CUELOCK_MAPPING for each struct and variant, with `copy(model, message)`.
 template <typename Model>
 struct Mapping;
 
-template <typename Element>
-struct Mapping<std::vector<Element>> {
-  static void copy(const std::vector<Element>& elements, auto& repeated) {
-    for (const auto& element : elements) Mapping<Element>::copy(element, *repeated.Add());
+template <std::ranges::range Vector>
+struct Mapping<Vector> {
+  using Element = std::ranges::range_value_t<Vector>;
+
+  static void copy(const Vector& elements, auto& repeated) {
+    for (const auto& element : elements) {
+      if constexpr (IsScalar<Element>) {
+        repeated.Add(Scalar<Element>::encode(element));
+      } else {
+        Mapping<Element>::copy(element, *repeated.Add());
+      }
+    }
   }
-  static void copy(std::vector<Element>& elements, const auto& repeated) {
+  static void copy(Vector& elements, const auto& repeated) {
     elements.reserve(repeated.size());
-    for (const auto& message : repeated) Mapping<Element>::copy(elements.emplace_back(), message);
+    for (const auto& encoded : repeated) {
+      if constexpr (IsScalar<Element>) {
+        elements.push_back(Scalar<Element>::decode(encoded));
+      } else {
+        Mapping<Element>::copy(elements.emplace_back(), encoded);
+      }
+    }
   }
 };
 
@@ -104,7 +123,15 @@ void copy_field(Field& field, auto& message, auto accessors) {
       if (accessors.has(message)) field.emplace();
     }
     if (field) copy_field(*field, message, accessors);
-  } else if constexpr (requires { sizeof(Scalar<Value>); }) {
+  } else if constexpr (requires { field.use_count(); }) {
+    if constexpr (kEncoding) {
+      if (field) copy_field(*field, message, accessors);
+    } else if (accessors.has(message)) {
+      const auto value = std::make_shared<std::remove_const_t<typename Value::element_type>>();
+      copy_field(*value, message, accessors);
+      field = value;
+    }
+  } else if constexpr (IsScalar<Value>) {
     if constexpr (kEncoding) {
       accessors.set(message, Scalar<Value>::encode(field));
     } else {

@@ -68,6 +68,21 @@ CUELOCK_MAP_FIELDS(RecordRequest, frame)
 CUELOCK_MAP_FIELDS(ClockProbe, sent_at)
 CUELOCK_MAP_FIELDS(ClockReply, prober, probe_sent_at, locked, received_at, sent_at, error, bound)
 
+CUELOCK_MAP_FIELDS(LayerAction, type, layer, loop, surface, asset, position_frames, opacity,
+                   duration_frames)
+CUELOCK_MAP_FIELDS(Layer, asset, frame_count, loop, paused, anchor_frame, anchor_position,
+                   fade_start_frame, fade_duration_frames, start_opacity, end_opacity)
+CUELOCK_MAP_FIELDS(CueKey, frame, index)
+CUELOCK_MAP_FIELDS(CueHistory, cue_sequence, hash)
+CUELOCK_MAP_FIELDS(ScheduledCue, key, term, actions, media)
+CUELOCK_MAP_FIELDS(SurfaceRange, first, count)
+CUELOCK_MAP_FIELDS(PlaybackState, surfaces, layers, media, last_executed, history)
+CUELOCK_MAP_FIELDS(Snapshot, position, state, scheduled_cues)
+CUELOCK_MAP_FIELDS(MediaStatus, version, phase, verified_bytes, total_bytes, repaired_chunk_count,
+                   damaged_chunk_count, remaining_time, staged_versions)
+CUELOCK_MAP_FIELDS(PlayerMedia, player, status)
+CUELOCK_MAP_FIELDS(MediaReport, players)
+
 CUELOCK_MAPPING(Message) {
   CUELOCK_ALTERNATIVE(model, VoteRequest, vote_request);
   CUELOCK_ALTERNATIVE(model, VoteReply, vote_reply);
@@ -86,6 +101,8 @@ CUELOCK_MAPPING(Message) {
   CUELOCK_ALTERNATIVE(model, RecordRequest, record_request);
   CUELOCK_ALTERNATIVE(model, ClockProbe, clock_probe);
   CUELOCK_ALTERNATIVE(model, ClockReply, clock_reply);
+  CUELOCK_ALTERNATIVE(model, Snapshot, snapshot);
+  CUELOCK_ALTERNATIVE(model, MediaReport, media_report);
 }
 
 }  // namespace wire

@@ -10,7 +10,7 @@ CUELOCK_MAPPING(TermStart) {}
 CUELOCK_MAP_FIELDS(Readmit, voter, incarnation)
 CUELOCK_MAP_FIELDS(StampedRequest, request, received_frame, requested_frame, assigned_frame,
                    skipped_surfaces, target_index, target_frame)
-CUELOCK_MAP_FIELDS(Refusal, reason, dark_surfaces)
+CUELOCK_MAP_FIELDS(Refusal, reason, dark_surfaces, players_without_media)
 CUELOCK_MAP_FIELDS(RefusedRequest, stamped, refusal)
 CUELOCK_MAP_FIELDS(RefusedEntry, index, refusal)
 CUELOCK_MAP_FIELDS(Reschedule, release_index, frame, out_of_service, refused_entries)

@@ -1,4 +1,4 @@
-#include "feed/feed_source.h"
+#include "feed/feed_publisher.h"
 
 namespace cuelock {
 namespace {
@@ -6,10 +6,10 @@ namespace {
 /// Lets subscribers empty their socket buffers between the trains of a large batch.
 constexpr Duration kTrainInterval = 500us;
 
-/// Returns the index of the last entry sent.
+}  // namespace
+
 LogIndex send_train(NodeContext& context, std::span<const NodeId> destinations, const Log& log,
-                    LogIndex after, LogPosition target, LogPosition release,
-                    Delivery delivery = Delivery::kUrgent) {
+                    LogIndex after, LogPosition target, LogPosition release, Delivery delivery) {
   auto train = log.copy_train(after, target.index);
   const auto last_index = train.back().get_last_index();
   for (auto& slice : train) {
@@ -18,19 +18,6 @@ LogIndex send_train(NodeContext& context, std::span<const NodeId> destinations, 
                               FeedUpdate{std::move(slice), target, release, continued}, delivery);
   }
   return last_index;
-}
-
-}  // namespace
-
-void serve_fetch(NodeContext& context, NodeId requester, const FetchRequest& request,
-                 const Log& log, LogPosition release) {
-  const auto target = log.get_last_position();
-  LogIndex after;
-  for (const auto position : request.positions) {
-    if (position >= target) after = target.index;
-    if (log.contains(position)) after = std::max(after, position.index);
-  }
-  send_train(context, {&requester, 1}, log, after, target, release);
 }
 
 FeedPublisher::FeedPublisher(NodeContext& context, const Log& log,

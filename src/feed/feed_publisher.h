@@ -6,10 +6,10 @@
 
 namespace cuelock {
 
-/// Answers with one train of the entries that the requester lacks. It keeps no state, so any node
-/// can serve any number of others.
-void serve_fetch(NodeContext& context, NodeId requester, const FetchRequest& request,
-                 const Log& log, LogPosition release);
+/// Sends one train of the entries in (`after`, `target`], and returns the index of the last.
+LogIndex send_train(NodeContext& context, std::span<const NodeId> destinations, const Log& log,
+                    LogIndex after, LogPosition target, LogPosition release,
+                    Delivery delivery = Delivery::kUrgent);
 
 /// Pushes a voter's new entries to its share of the players, once and without acknowledgements.
 class FeedPublisher {

@@ -1,0 +1,48 @@
+#include "feed/feed_server.h"
+
+#include "feed/feed_publisher.h"
+
+namespace cuelock {
+namespace {
+
+/// 10,000 messages per second, or about 14 MB/s, with a burst of 100.
+constexpr Duration kMessageInterval = 100us;
+constexpr Duration kBurstDuration = 10ms;
+
+}  // namespace
+
+void FeedServer::serve_fetch(NodeId requester, const FetchRequest& request, LogPosition release) {
+  auto& reserved_until = reserved_until_.try_emplace(requester, kDistantPast).first->second;
+  // The stage is dark while the sink catches up.
+  if (reserved_until > context_.now + kBurstDuration && requester != context_.rig.get_sink())
+    return;
+
+  const auto target = log_.get_last_position();
+  LogIndex after;
+  for (const auto position : request.positions) {
+    if (position >= target) after = target.index;
+    if (log_.can_attach(position)) after = std::max(after, position.index);
+  }
+  const auto previous_count = std::ssize(context_.outbox);
+  after = send_snapshot(requester, after);
+  if (after < log_.get_base().index) return;
+  send_train(context_, {&requester, 1}, log_, after, target, release);
+  reserved_until = std::max(reserved_until, context_.now) +
+                   kMessageInterval * (std::ssize(context_.outbox) - previous_count);
+}
+
+LogIndex FeedServer::send_snapshot(NodeId requester, LogIndex after) {
+  const auto position = snapshots_.get_position();
+  // The sink stores the log and serves every surface, so it takes a snapshot only as a last resort.
+  const bool is_shorter = requester != context_.rig.get_sink() &&
+                          position.index - after > context_.rig.snapshot_interval;
+  if ((after >= log_.get_base().index && !is_shorter) ||
+      !log_.contains(snapshots_.get_read_position()))
+    return after;
+  auto snapshot = snapshots_.make_snapshot(requester);
+  if (!snapshot) return after;
+  context_.send_message(requester, *std::move(snapshot));
+  return position.index;
+}
+
+}  // namespace cuelock

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+
+#include "timeline/snapshot_builder.h"
+
+namespace cuelock {
+
+/// Answers fetches with one train of the entries that the requester lacks, preceded by a snapshot
+/// if it is far behind. Each requester's rate is limited, whichever incarnation asks.
+class FeedServer {
+ public:
+  FeedServer(NodeContext& context, const Log& log, const SnapshotBuilder& snapshots)
+      : context_(context), log_(log), snapshots_(snapshots) {}
+
+  void serve_fetch(NodeId requester, const FetchRequest& request, LogPosition release);
+
+ private:
+  /// Sends a snapshot where one is useful, and returns the index after which the entries follow.
+  LogIndex send_snapshot(NodeId requester, LogIndex after);
+
+  NodeContext& context_;
+  const Log& log_;
+  const SnapshotBuilder& snapshots_;
+  /// For each requester, the time until which its replies so far use up the permitted rate.
+  std::map<NodeId, LocalTime> reserved_until_;
+};
+
+}  // namespace cuelock

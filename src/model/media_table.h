@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "model/node.h"
+
+namespace cuelock {
+
+/// The interval of a player's media reports, and of the sink's summary of them.
+inline constexpr Duration kMediaReportInterval = 500ms;
+
+/// The latest media status of each player. Its size and the traffic that it causes do not depend on
+/// how often players report, and nothing in it is logged.
+class MediaTable {
+ public:
+  explicit MediaTable(NodeContext& context)
+      : context_(context), rows_(context.rig.get_node_count()) {}
+
+  void merge_report(const MediaReport& report);
+  /// Sends the table to the voters, in pages that each fit a datagram.
+  void send_to_voters() const;
+
+  /// The players that have reported recently.
+  [[nodiscard]] std::vector<PlayerMedia> list_players() const;
+  /// The players of `surfaces` that are running without `version`, or whose partner is not running
+  /// either.
+  [[nodiscard]] std::vector<NodeId> list_players_without(MediaVersion version,
+                                                         const SurfaceSet& surfaces) const;
+
+ private:
+  struct Row {
+    MediaStatus status;
+    LocalTime report_time = kDistantPast;
+  };
+
+  [[nodiscard]] bool is_running(NodeId player) const;
+
+  NodeContext& context_;
+  std::vector<Row> rows_;  ///< Indexed by NodeId.
+};
+
+}  // namespace cuelock

@@ -1,0 +1,60 @@
+#include "timeline/snapshot_builder.h"
+
+#include "base/invariant.h"
+
+namespace cuelock {
+namespace {
+
+Snapshot make_empty_snapshot(const Rig& rig, NodeId node) {
+  const auto surfaces = get_surface_range(rig, node);
+  return {.state = {surfaces, std::vector<Layer>(surfaces.count * kLayerCount),
+                    get_initial_media(rig)}};
+}
+
+}  // namespace
+
+SurfaceRange get_surface_range(const Rig& rig, NodeId node) {
+  if (rig.get_role(node) == Role::kPlayer) return {rig.get_surface(node), 1};
+  return {SurfaceId(), node == rig.get_sink() ? 0 : rig.surfaces.size()};
+}
+
+SnapshotBuilder::SnapshotBuilder(NodeContext& context, const Log& log)
+    : context_(context),
+      log_(log),
+      schedule_(make_empty_snapshot(context.rig, context.id)),
+      unsettled_(schedule_.get_state().surfaces) {}
+
+void SnapshotBuilder::install_snapshot(std::optional<Snapshot> snapshot) {
+  if (!snapshot) snapshot = make_empty_snapshot(context_.rig, context_.id);
+  position_ = read_position_ = snapshot->position;
+  schedule_ = CueSchedule(*std::move(snapshot));
+  unsettled_.clear();
+}
+
+bool SnapshotBuilder::fold_batch(LogIndex release_index) {
+  const auto last = read_position_.index + context_.rig.snapshot_interval;
+  if (last > release_index) return false;
+  for (auto index = read_position_.index + 1; index <= last; ++index) {
+    const auto operation = unsettled_.read_entry(log_, index);
+    const auto* outcome = operation ? std::get_if<Outcome>(&*operation) : nullptr;
+    if (outcome == nullptr) continue;
+    unsettled_.pop_requests(outcome->last_index, [&](TimedRequest request) {
+      CUELOCK_INVARIANT(schedule_.add_request(std::move(request)));
+    });
+    std::ignore = schedule_.advance_to(outcome->settled_frame);
+    position_ = log_.get_position(outcome->last_index);
+  }
+  read_position_ = log_.get_position(last);
+  return true;
+}
+
+std::optional<Snapshot> SnapshotBuilder::make_snapshot(NodeId receiver) const {
+  const auto surfaces = get_surface_range(context_.rig, receiver);
+  if (surfaces.count > 1 ||
+      (surfaces.count == 1 && !schedule_.get_state().surfaces.contains(surfaces.first))) {
+    return std::nullopt;
+  }
+  return schedule_.make_snapshot(position_, surfaces);
+}
+
+}  // namespace cuelock

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "model/node.h"
+#include "timeline/cue_schedule.h"
+
+namespace cuelock {
+
+/// The surfaces whose layers `node` evaluates.
+[[nodiscard]] SurfaceRange get_surface_range(const Rig& rig, NodeId node);
+
+/// Folds the released log into a snapshot, a bounded number of entries at a time.
+///
+/// A snapshot can never be undone, so it takes only what an Outcome has settled: the requests up to
+/// its `last_index`, executed up to its `settled_frame`.
+class SnapshotBuilder {
+ public:
+  SnapshotBuilder(NodeContext& context, const Log& log);
+
+  /// Continues from `snapshot`, or from the start of the log.
+  void install_snapshot(std::optional<Snapshot> snapshot);
+  /// Reads one batch of entries, if that many are released. Returns whether it did.
+  bool fold_batch(LogIndex release_index);
+
+  [[nodiscard]] LogPosition get_position() const { return position_; }
+  /// The last entry on which the snapshot depends.
+  [[nodiscard]] LogPosition get_read_position() const { return read_position_; }
+  [[nodiscard]] const CueSchedule& get_schedule() const { return schedule_; }
+  /// Unset if this node does not evaluate the surfaces of `receiver`.
+  [[nodiscard]] std::optional<Snapshot> make_snapshot(NodeId receiver) const;
+
+ private:
+  NodeContext& context_;
+  const Log& log_;
+  CueSchedule schedule_;
+  RequestQueue unsettled_;
+  LogPosition position_;
+  LogPosition read_position_;
+};
+
+}  // namespace cuelock
