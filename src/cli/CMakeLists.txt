@@ -13,8 +13,7 @@ cuelock_add_component(cli DEPENDS
   cuelock_rehearsal
 
   # Libraries
-  CLI11::CLI11
-  nlohmann_json::nlohmann_json)
+  CLI11::CLI11)
 
 add_executable(cuelock main.cpp)
 target_link_libraries(cuelock PRIVATE cuelock_cli)

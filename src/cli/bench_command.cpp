@@ -1,4 +1,4 @@
-#include <nlohmann/json.hpp>
+#include <fmt/format.h>
 
 #include "cli/commands.h"
 #include "cli/rehearsal_options.h"
@@ -44,15 +44,15 @@ Result<ScenarioOutcome> run_scenario(const Scenario& scenario, RehearsalOptions 
   }
 }
 
+/// Boost.JSON would print 99.5 as 9.95E1. All names are identifiers, which need no escaping.
 void print_json(const std::vector<ScenarioOutcome>& outcomes, std::uint64_t seed) {
-  nlohmann::ordered_json document{{"seed", seed}};
+  std::vector<std::string> scenarios;
   for (const auto& [name, result, figures] : outcomes) {
-    auto& scenario = document["scenarios"][std::string(name)] = {{"result", result}};
-    for (const auto& figure : figures) {
-      scenario[std::string(figure.key)] = nlohmann::ordered_json::parse(figure.value);
-    }
+    auto members = fmt::format(R"("result":"{}")", result);
+    for (const auto& [key, value] : figures) members += fmt::format(R"(,"{}":{})", key, value);
+    scenarios.push_back(fmt::format(R"("{}":{{{}}})", name, members));
   }
-  fmt::print("{}\n", document.dump(2));
+  fmt::print("{{\"seed\":{},\"scenarios\":{{{}}}}}\n", seed, fmt::join(scenarios, ","));
 }
 
 Result<ExitStatus> run_bench(const BenchOptions& options) {

@@ -1,6 +1,6 @@
 #include <algorithm>
+#include <boost/json/serialize.hpp>
 #include <memory>
-#include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
 #include "config/cluster_config.h"
@@ -14,13 +14,13 @@ struct NodesArguments {
 };
 
 void print_nodes_json(const ClusterConfig& config) {
-  auto nodes = nlohmann::ordered_json::array();
+  boost::json::array nodes;
   for (const NodeConfig& node : config.nodes) {
-    nlohmann::ordered_json object{{"name", node.name},
-                                  {"role", get_role_name(node.role)},
-                                  {"host", node.host},
-                                  {"cluster_port", node.cluster_port},
-                                  {"data_directory", node.data_directory.string()}};
+    boost::json::object object{{"name", node.name},
+                               {"role", get_role_name(node.role)},
+                               {"host", node.host},
+                               {"cluster_port", node.cluster_port},
+                               {"data_directory", node.data_directory.string()}};
     if (node.role == Role::kPlayer) {
       object["surface"] = config.rig.surfaces.at(config.rig.get_surface(node.id).value).name;
       object["media_directory"] = node.media_directory.string();
@@ -31,7 +31,7 @@ void print_nodes_json(const ClusterConfig& config) {
     if (node.role == Role::kVoter) object["osc_port"] = node.osc_port;
     nodes.push_back(std::move(object));
   }
-  fmt::print("{}\n", nodes.dump(2));
+  fmt::print("{}\n", serialize(nodes));
 }
 
 void print_nodes_table(const ClusterConfig& config) {
