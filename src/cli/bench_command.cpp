@@ -22,7 +22,7 @@ struct BenchOptions {
 
 struct ScenarioOutcome {
   std::string_view name;
-  /// "pass", "fail", or "error" if the run was aborted and has no figures.
+  /// "pass", "degraded", "fail", or "error" if the run was aborted and has no figures.
   std::string_view result;
   std::vector<Figure> figures;
 };
@@ -35,9 +35,9 @@ Result<ScenarioOutcome> run_scenario(const Scenario& scenario, RehearsalOptions 
   try {
     const auto result = run_rehearsal(options, termination, progress, scenario.run_script);
     if (!result) return tl::unexpected(result.error());
-    progress.print_text(fmt::format("\n{}\n", format_summary(*result)));
-    return ScenarioOutcome{scenario.name, result->has_passed() ? "pass" : "fail",
-                           list_figures(*result)};
+    const auto result_name = classify_result(*result, scenario.injects_faults);
+    progress.print_text(fmt::format("\n{}\n", format_summary(*result, result_name)));
+    return ScenarioOutcome{scenario.name, result_name, list_figures(*result)};
   } catch (const std::runtime_error& error) {
     progress.print_text(fmt::format("{} was aborted: {}\n", scenario.name, error.what()));
     return ScenarioOutcome{scenario.name, "error"};
@@ -76,7 +76,7 @@ Result<ExitStatus> run_bench(const BenchOptions& options) {
   for (const auto& scenario : *scenarios) {
     const auto outcome = run_scenario(scenario, options.rehearsal, termination);
     if (!outcome) return tl::unexpected(outcome.error());
-    if (outcome->result != "pass") status = ExitStatus::kFailure;
+    if (outcome->result == "fail" || outcome->result == "error") status = ExitStatus::kFailure;
     outcomes.push_back(*outcome);
   }
   if (options.json) {

@@ -43,7 +43,7 @@ Result<ExitStatus> run_demo(DemoOptions options) {
     return run_demo_show(rehearsal, options.duration_seconds * 1s);
   });
   if (!result) return tl::unexpected(result.error());
-  progress.print_text("\n" + format_summary(*result));
+  progress.print_text("\n" + format_summary(*result, result->has_passed() ? "passed" : "FAILED"));
   return result->has_passed() ? ExitStatus::kSuccess : ExitStatus::kFailure;
 }
 

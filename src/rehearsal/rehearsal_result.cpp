@@ -82,13 +82,20 @@ std::string format_figures(const std::vector<Figure>& figures) {
   return text;
 }
 
-std::string format_summary(const RehearsalResult& result) {
+std::string_view classify_result(const RehearsalResult& result, bool faults_injected) {
+  if (!result.has_passed()) return "fail";
+  const bool cues_missed =
+      !faults_injected && result.cues.acknowledged_count < result.cues.cue_count;
+  return cues_missed || result.report.ticks.defects_outside_stalls.any > 0 ? "degraded" : "pass";
+}
+
+std::string format_summary(const RehearsalResult& result, std::string_view result_name) {
   auto text =
       format_report_text(result.report, result.strict) + "\n" + format_headline_figures(result);
   for (const auto& description : result.missing_evidence) {
     text += fmt::format("Missing evidence {}\n", description);
   }
-  return text + fmt::format("Result           {}", result.has_passed() ? "passed" : "FAILED");
+  return text + fmt::format("Result           {}", result_name);
 }
 
 }  // namespace cuelock

@@ -45,7 +45,12 @@ struct RehearsalResult {
 /// " key=value" for each figure.
 [[nodiscard]] std::string format_figures(const std::vector<Figure>& figures);
 
-/// One line per promise, every cause of failure, the headline figures and the result.
-[[nodiscard]] std::string format_summary(const RehearsalResult& result);
+/// "fail" unless `result` has passed. Otherwise "degraded" if a tick was defective outside host
+/// stalls, or if a cue was not acknowledged without `faults_injected`; else "pass".
+[[nodiscard]] std::string_view classify_result(const RehearsalResult& result, bool faults_injected);
+
+/// One line per promise, every cause of failure, the headline figures and `result_name`.
+[[nodiscard]] std::string format_summary(const RehearsalResult& result,
+                                         std::string_view result_name);
 
 }  // namespace cuelock

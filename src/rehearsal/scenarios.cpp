@@ -114,8 +114,9 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"burst_separate", "Bursts 250 ms apart, each sent as simultaneous requests",
      run_bursts<false>},
     {"burst_spread", "Consecutive bursts, each spread over one second", run_burst_spread},
-    {"leader_kill", "SIGKILL to the leader, in a cue stream and in a burst", run_leader_kill, 3},
-    {"primary_kill", "SIGKILL to an on-air player in a cue stream", run_primary_kill},
+    {"leader_kill", "SIGKILL to the leader, in a cue stream and in a burst", run_leader_kill, true,
+     3},
+    {"primary_kill", "SIGKILL to an on-air player in a cue stream", run_primary_kill, true},
 });
 
 }  // namespace

@@ -12,6 +12,7 @@ struct Scenario {
   std::string_view name;
   std::string_view description;
   RehearsalResult (*run_script)(Rehearsal&) = nullptr;
+  bool injects_faults = false;
   std::size_t min_voter_count = 1;
 };
 

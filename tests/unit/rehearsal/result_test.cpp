@@ -42,7 +42,7 @@ TEST(RehearsalResult, FailsOnAViolationOrMissingEvidence) {
 
   result = {.missing_evidence = {"a takeover"}};
   EXPECT_FALSE(result.has_passed());
-  EXPECT_THAT(format_summary(result), HasSubstr("Missing evidence a takeover"));
+  EXPECT_THAT(format_summary(result, "fail"), HasSubstr("Missing evidence a takeover"));
 }
 
 TEST(RehearsalResult, StrictRunFailsOnlyOnDefectsOutsideStalls) {
@@ -51,6 +51,19 @@ TEST(RehearsalResult, StrictRunFailsOnlyOnDefectsOutsideStalls) {
   EXPECT_TRUE(result.has_passed());
   result.report.ticks.defects_outside_stalls.any = 1;
   EXPECT_FALSE(result.has_passed());
+}
+
+TEST(RehearsalResult, IsDegradedByDefectsOrByUnacknowledgedCuesWithoutFaults) {
+  RehearsalResult result{.cues = {.cue_count = 2, .acknowledged_count = 2}};
+  result.report.ticks.defects.any = 1;
+  EXPECT_EQ(classify_result(result, false), "pass");
+  result.cues.acknowledged_count = 1;
+  EXPECT_EQ(classify_result(result, false), "degraded");
+  EXPECT_EQ(classify_result(result, true), "pass");
+  result.report.ticks.defects_outside_stalls.any = 1;
+  EXPECT_EQ(classify_result(result, true), "degraded");
+  result.report.add_violation(Check::kRequestRanTwice, "cue-1");
+  EXPECT_EQ(classify_result(result, true), "fail");
 }
 
 TEST(RehearsalResult, OnTimeShareIsRoundedDown) {
