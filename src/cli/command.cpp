@@ -14,6 +14,10 @@ std::string check_not_negative(const std::string& text) {
   return text.starts_with('-') ? text + " is negative" : "";
 }
 
+std::string check_not_empty(const std::string& text) {
+  return text.empty() ? "the value is empty; expected a number" : "";
+}
+
 }  // namespace
 
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
@@ -45,8 +49,9 @@ void require_decimal_integers(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     const std::string type = option->get_type_name();
     if (type.starts_with("UINT")) option->check(check_not_negative);
-    if (type.starts_with("UINT") || type.starts_with("INT"))
-      option->transform(remove_leading_zeros);
+    const bool is_integer = type.starts_with("UINT") || type.starts_with("INT");
+    if (is_integer) option->transform(remove_leading_zeros);
+    if (is_integer || type.starts_with("FLOAT")) option->check(check_not_empty);
   }
   for (CLI::App* subcommand : command.get_subcommands({})) require_decimal_integers(*subcommand);
 }

@@ -38,7 +38,8 @@ void add_directory_argument(CLI::App& command, std::filesystem::path& directory)
 void add_cluster_option(CLI::App& command, std::filesystem::path& directory);
 void add_json_flag(CLI::App& command, bool& json);
 
-/// Applies to all subcommands. By default CLI11 reads "010" as 8, and an unsigned "-1" as 2^64 - 1.
+/// Applies to all subcommands. By default CLI11 reads "010" as 8, "" as 0, and an unsigned "-1" as
+/// 2^64 - 1.
 void require_decimal_integers(CLI::App& command);
 
 /// Prints "cuelock: `message`" to standard error.

@@ -56,5 +56,11 @@ TEST_F(CommandTest, IntegersAreDecimal) {
   EXPECT_THROW(program.parse("run --count -1"), CLI::ValidationError);
 }
 
+TEST_F(CommandTest, RejectsAnEmptyNumber) {
+  const std::array arguments{"cuelock", "run", "--count", ""};
+  EXPECT_THROW(program.parse(arguments.size(), arguments.data()), CLI::ValidationError);
+  EXPECT_EQ(count, 1);
+}
+
 }  // namespace
 }  // namespace cuelock
