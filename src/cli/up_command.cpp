@@ -71,7 +71,7 @@ void add_up_command(CLI::App& program) {
                                   [directory] { return run_up(*directory); });
   command.footer(
       "Each node is a child process that logs to DIR/logs/NAME.log. A node that ends is reported\n"
-      "and not restarted. SIGINT or SIGTERM stops all nodes, the sink first.");
+      "and not restarted. SIGINT, SIGTERM or SIGHUP stops all nodes, the sink first.");
   add_directory_argument(command, *directory);
 }
 

@@ -34,6 +34,10 @@ TerminationSignal::TerminationSignal() {
   ::sigemptyset(&signals);
   ::sigaddset(&signals, SIGINT);
   ::sigaddset(&signals, SIGTERM);
+  // A blocked signal is queued even if it is ignored, which would defeat nohup.
+  struct sigaction hangup_action{};
+  check_system_call(::sigaction(SIGHUP, nullptr, &hangup_action), "sigaction");
+  if (hangup_action.sa_handler != SIG_IGN) ::sigaddset(&signals, SIGHUP);
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   descriptor_ = FileDescriptor(
       check_system_call(::signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK), "signalfd"));

@@ -23,8 +23,8 @@ class Notifier {
   FileDescriptor descriptor_;
 };
 
-/// Turns SIGINT and SIGTERM into a readable descriptor. It blocks them for good in the calling
-/// thread and in threads started later, so construct it before any thread.
+/// Turns SIGINT, SIGTERM and, unless it is ignored, SIGHUP into a readable descriptor. It blocks
+/// them for good in the calling thread and in later threads, so construct it before any thread.
 class TerminationSignal {
  public:
   TerminationSignal();
