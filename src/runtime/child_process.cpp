@@ -3,18 +3,20 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/prctl.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <array>
 #include <csignal>
+#include <thread>
 
+#include "system/clock.h"
 #include "system/files.h"
-#include "system/notifier.h"
 #include "system/system_call.h"
 
 namespace cuelock {
 namespace {
+
+constexpr Duration kExitPollInterval = 1ms;
 
 /// Everything that the child needs. It is built before the fork, because the child of a
 /// multithreaded process may make only async-signal-safe calls.
@@ -105,9 +107,13 @@ pid_t spawn_process(SpawnOptions options) {
 }
 
 void reap_process(pid_t pid, Duration timeout) {
-  const FileDescriptor process(
-      static_cast<int>(check_system_call(::syscall(SYS_pidfd_open, pid, 0), "pidfd_open")));
-  if (!wait_until_readable(process.get(), timeout)) ::kill(pid, SIGKILL);
+  // Polling needs no descriptor, unlike a pidfd. Destructors call this after errors such as EMFILE.
+  const LocalTime deadline = read_monotonic_clock() + timeout;
+  while (read_monotonic_clock() < deadline) {
+    if (check_system_call(::waitpid(pid, nullptr, WNOHANG), "waitpid") == pid) return;
+    std::this_thread::sleep_for(kExitPollInterval);
+  }
+  ::kill(pid, SIGKILL);
   check_system_call(TEMP_FAILURE_RETRY(::waitpid(pid, nullptr, 0)), "waitpid");
 }
 
