@@ -31,12 +31,21 @@ void DefectCounter::add_tick(const TickDefects& defects, const SurfaceSet& prese
     if (!defective) ++clean_.without_defect;
   }
   for (const SurfaceId surface : presented_surfaces) clean_before_gap_[surface.value] = clean_;
+  if (!presented.empty()) clean_before_shutdown_ = clean_;
 }
 
-DefectCounts DefectCounter::get_counts() const {
+DefectCounts DefectCounter::get_counts(const SurfaceSet& dark_surfaces) const {
+  CleanTicks clean_in_show = clean_before_shutdown_;
+  for (const SurfaceId surface : dark_surfaces.to_vector()) {
+    if (const auto& before_gap = clean_before_gap_[surface.value])
+      clean_in_show.limit_to(*before_gap);
+  }
+  const auto count_clean_ticks = [&](std::int64_t CleanTicks::* member) {
+    return clean_in_show.*member + (clean_.*member - clean_before_shutdown_.*member);
+  };
   DefectCounts counts = counts_;
-  counts.any -= clean_.without_defect;
-  counts.blank -= clean_.without_blank;
+  counts.any -= count_clean_ticks(&CleanTicks::without_defect);
+  counts.blank -= count_clean_ticks(&CleanTicks::without_blank);
   return counts;
 }
 

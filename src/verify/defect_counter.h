@@ -30,7 +30,9 @@ class DefectCounter {
 
   /// With `blank_excused`, a blank surface does not make this tick defective.
   void add_tick(const TickDefects& defects, const SurfaceSet& presented, bool blank_excused);
-  [[nodiscard]] DefectCounts get_counts() const;
+  /// The final gap of each of `dark_surfaces` counts up to the last tick that presented any
+  /// surface.
+  [[nodiscard]] DefectCounts get_counts(const SurfaceSet& dark_surfaces) const;
 
  private:
   /// Of the ticks without `blank_excused`.
@@ -44,6 +46,8 @@ class DefectCounter {
   /// `any` and `blank` include the clean ticks.
   DefectCounts counts_;
   CleanTicks clean_;
+  /// `clean_` after the last tick that presented any surface.
+  CleanTicks clean_before_shutdown_;
   /// For each surface, `clean_` after its last presented tick; unset before its first.
   std::vector<std::optional<CleanTicks>> clean_before_gap_;
 };

@@ -51,16 +51,20 @@ const JudgedRecord* SurfaceChecker::check_tick(Records records, const ExpectedFr
   return presented;
 }
 
-void SurfaceChecker::finish_recording() {
+bool SurfaceChecker::finish_recording(std::int64_t all_blank_count) {
+  const auto max_shutdown_ticks = rig_.frame_rate.count_frames(kMaxShutdownDuration);
+  const bool dark = fence_ && blank_.tick_count - all_blank_count > max_shutdown_ticks;
+  if (dark) ++report_.ticks.dark_interval_count;
   auto& tick_count = fence_ ? report_.ticks.shutdown_tick_count : report_.ticks.startup_tick_count;
-  tick_count = std::max(tick_count, blank_.tick_count);
+  tick_count = std::max(tick_count, dark ? all_blank_count : blank_.tick_count);
   const std::string& name = rig_.surfaces[surface_.value].name;
   if (!fence_ && report_.ticks.presented_count > 0) {
     report_.warnings.push_back(name + " was never presented");
-  } else if (fence_ && blank_.tick_count > rig_.frame_rate.count_frames(kMaxShutdownDuration)) {
+  } else if (fence_ && blank_.tick_count > max_shutdown_ticks) {
     report_.warnings.push_back(
         fmt::format("{} was blank for the last {} ticks", name, blank_.tick_count));
   }
+  return dark;
 }
 
 void SurfaceChecker::check_content(const JudgedRecord& judged, const ExpectedFrame& expected,

@@ -23,8 +23,9 @@ class SurfaceChecker {
                                  TickDefects& defects);
   /// The sink restarted or ticks are missing, so the fence may have changed unobserved.
   void forget_fence() { fence_known_ = false; }
-  /// Reports the blank ticks after the last presented frame.
-  void finish_recording();
+  /// Reports the blank ticks after the last presented frame, and returns whether they are a dark
+  /// interval. The recording ends with `all_blank_count` ticks that presented no surface.
+  [[nodiscard]] bool finish_recording(std::int64_t all_blank_count);
 
  private:
   void check_content(const JudgedRecord& judged, const ExpectedFrame& expected,

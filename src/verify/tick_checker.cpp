@@ -41,6 +41,7 @@ void TickChecker::check_tick(const ClosedTick& tick, std::int64_t dropped_count)
   TickDefects defects;
   check_order(tick.tick, dropped_count, defects);
   const SurfaceSet presented = check_surfaces(tick, stalled, defects);
+  all_blank_count_ = presented.empty() ? all_blank_count_ + 1 : 0;
   if (!presented.empty()) {
     last_presented_tick_ = tick.tick;
     check_cut_offs(tick, defects);
@@ -59,9 +60,12 @@ void TickChecker::check_tick(const ClosedTick& tick, std::int64_t dropped_count)
 void TickChecker::finish_recording(LogIndex release_index) {
   advance_release(release_index);
   interpreter_.apply_unreleased_entries();
-  for (SurfaceChecker& surface : surfaces_) surface.finish_recording();
-  report_.ticks.defects = all_defects_.get_counts();
-  report_.ticks.defects_outside_stalls = defects_outside_stalls_.get_counts();
+  SurfaceSet dark_surfaces;
+  for (SurfaceId surface; surface.value < surfaces_.size(); ++surface) {
+    if (surfaces_[surface.value].finish_recording(all_blank_count_)) dark_surfaces.insert(surface);
+  }
+  report_.ticks.defects = all_defects_.get_counts(dark_surfaces);
+  report_.ticks.defects_outside_stalls = defects_outside_stalls_.get_counts(dark_surfaces);
   if (!last_presented_tick_) {
     report_.add_violation(Check::kEmptyRecording,
                           "the recording has {} ticks and no presented frame",

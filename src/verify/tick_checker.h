@@ -38,6 +38,8 @@ class TickChecker {
   DefectCounter defects_outside_stalls_;
   std::optional<ShowFrame> last_tick_;
   std::optional<ShowFrame> last_presented_tick_;
+  /// The recorded ticks after `last_presented_tick_`.
+  std::int64_t all_blank_count_ = 0;
   bool sink_restarted_ = false;
 };
 

@@ -23,7 +23,8 @@ SampleTick draw_tick() {
   return tick;
 }
 
-DefectCounts count_by_definition(const std::vector<SampleTick>& ticks) {
+DefectCounts count_by_definition(const std::vector<SampleTick>& ticks,
+                                 const SurfaceSet& dark_surfaces) {
   DefectCounts counts;
   for (std::size_t index = 0; index < ticks.size(); ++index) {
     SurfaceSet before;
@@ -32,6 +33,7 @@ DefectCounts count_by_definition(const std::vector<SampleTick>& ticks) {
       SurfaceSet& side = other < index ? before : after;
       side = side | ticks[other].presented;
     }
+    if (!after.empty()) after = after | dark_surfaces;
     const SampleTick& tick = ticks[index];
     const bool blank = !tick.blank_excused && !((before & after) - tick.presented).empty();
     if (blank) ++counts.blank;
@@ -48,7 +50,9 @@ TEST(DefectCounter, MatchesACountOverStoredTicks) {
     while (ticks.size() < 40) {
       const SampleTick& tick = ticks.emplace_back(draw_tick());
       counter.add_tick({.late = tick.late}, tick.presented, tick.blank_excused);
-      RC_ASSERT(counter.get_counts() == count_by_definition(ticks));
+      for (const SurfaceSet& dark_surfaces : {SurfaceSet(), draw_tick().presented}) {
+        RC_ASSERT(counter.get_counts(dark_surfaces) == count_by_definition(ticks, dark_surfaces));
+      }
     }
   }));
 }

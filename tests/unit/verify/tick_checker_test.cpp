@@ -190,6 +190,22 @@ TEST_F(TickChecks, CountsStartupAndShutdownSeparately) {
   EXPECT_EQ(report.ticks.shutdown_tick_count, 5);
 }
 
+TEST_F(TickChecks, CountsAFinalGapAsDarkIfOtherSurfacesPresentForOverTwoSeconds) {
+  rig.frame_rate = {.numerator = 2};
+  remove_records(134, kLastTick, 0);
+  remove_records(138, kLastTick, 1);
+  expect_violations({});
+  EXPECT_EQ(report.ticks.defects, DefectCounts());
+  EXPECT_EQ(report.ticks.shutdown_tick_count, 6);
+
+  remove_records(133, 133, 0);
+  expect_violations({});
+  EXPECT_EQ(report.ticks.defects, (DefectCounts{.any = 5, .blank = 5}));
+  EXPECT_EQ(report.ticks.dark_interval_count, 1);
+  EXPECT_EQ(report.ticks.shutdown_tick_count, 2);
+  EXPECT_FALSE(report.has_passed(true));
+}
+
 TEST_F(TickChecks, ExcusesBlankAndLateTicksInStalls) {
   remove_records(110, 110, 1);
   close_late(115, 30ms);
