@@ -17,6 +17,7 @@
 #include "player/player.h"
 #include "runtime/file_disk.h"
 #include "runtime/frame_log_writer.h"
+#include "runtime/identity_file.h"
 #include "runtime/scheduling.h"
 #include "sink/sink.h"
 #include "system/address.h"
@@ -149,6 +150,7 @@ Result<> run_node(const ClusterConfig& config, NodeId id) {
   const TerminationSignal termination;
   prefault_heap();
   start_logger(node.name);
+  if (auto result = claim_data_directory(config, node); !result) return result;
   apply_node_scheduling(config, id);
   ::prctl(PR_SET_TIMERSLACK, 1);
 
