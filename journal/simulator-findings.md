@@ -40,6 +40,22 @@ sink without a marker waits for a majority.
 polled for it and backed off to one fetch in 25 ms. When the sink then announced entries that the
 player lacked, the fetch waited for that timer. A new gap now resets the backoff.
 
+**7. The stage stayed dark after a reboot** (4 of 600 seeds, introduced with deferred delivery). The
+sink stopped its reminders when no *ready* player lagged. After a reboot the first `Reschedule`
+arrives before any player is ready, so nobody was ever told to fetch it. Reminders now continue
+until the release is made. The same change had dropped a `Reschedule`'s skipped surfaces at the sink,
+which a scripted scenario caught.
+
+**8. Fetches went to nodes that could not answer** (seeds 1021264 and 1094808, 2 of 100,000). The
+fetcher kept one source, the last announcer. Voters that could send but not receive kept displacing
+the players that could, and a fresh announcement did not end the backoff. Announcers now queue and
+take turns.
+
+**9. A torn write looked like damage** (seed 1018060, 1 of 100,000). A killed voter left an unsynced
+record. Its successor read it and wrote another; a power loss then tore the first and kept the
+second. The only voter of the rig declared its disk empty. The log file is now synced when it is
+opened. With `O_DIRECT` this needs a volatile disk cache, so only the simulated disk exercises it.
+
 ## Wrong guesses: the simulator was at fault
 
 - Seeds 113 and 187: "a cut-off voter acknowledged a new cue". It could still receive, and repeated

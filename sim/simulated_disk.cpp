@@ -37,6 +37,7 @@ std::string SimulatedDisk::read_log() {
 void SimulatedDisk::start_write(std::uint64_t offset, std::string blocks) {
   CUELOCK_INVARIANT(write_state_ == WriteState::kSynced);
   CUELOCK_INVARIANT(offset % kDiskBlockBytes == 0 && blocks.size() % kDiskBlockBytes == 0);
+  if (!unsynced_writes_.empty()) sync_writes();  // Those of a killed process.
   write_state_ = WriteState::kInProgress;
   unsynced_writes_.push_back({offset, std::move(blocks)});
   const auto duration = scheduler_.get_time() < delay_end_
@@ -52,14 +53,18 @@ void SimulatedDisk::complete_write() {
     tear_unsynced_writes();
     write_state_ = WriteState::kFailed;
   } else {
-    for (const auto& [offset, bytes] : std::exchange(unsynced_writes_, {})) {
-      write_bytes(synced_bytes_, offset, bytes);
-      if (offset < synced_log_.tail.offset) synced_log_ = {};
-    }
-    CUELOCK_INVARIANT(replay_log_records(synced_bytes_, synced_log_).has_value());
+    sync_writes();
     write_state_ = WriteState::kSynced;
   }
   completion_handler_();
+}
+
+void SimulatedDisk::sync_writes() {
+  for (const auto& [offset, bytes] : std::exchange(unsynced_writes_, {})) {
+    write_bytes(synced_bytes_, offset, bytes);
+    if (offset < synced_log_.tail.offset) synced_log_ = {};
+  }
+  CUELOCK_INVARIANT(replay_log_records(synced_bytes_, synced_log_).has_value());
 }
 
 void SimulatedDisk::tear_unsynced_writes() {

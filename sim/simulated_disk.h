@@ -51,6 +51,7 @@ class SimulatedDisk final : public Disk {
   };
 
   void complete_write();
+  void sync_writes();
   void tear_unsynced_writes();
   void parse_synced_bytes();
 

@@ -8,6 +8,8 @@ std::vector<NodeId> list_fallback_sources(const Rig& rig, NodeId id) {
   if (rig.get_role(id) == Role::kPlayer) {
     sources.push_back(rig.get_player(rig.get_surface(id), 1 - rig.get_slot(id)));
     sources.push_back(rig.get_sink());
+  } else {
+    std::ranges::copy(rig.list_nodes(Role::kPlayer), std::back_inserter(sources));
   }
   return sources;
 }

@@ -1,10 +1,13 @@
 #include "feed/fetcher.h"
 
+#include <algorithm>
+
 namespace cuelock {
 namespace {
 
 constexpr Duration kFetchTimeout = 3ms;
 constexpr int kFastAttemptCount = 16;
+constexpr int kFallbackPeriod = 3;
 constexpr Duration kSlowFetchTimeout = 25ms;
 /// A larger gap is fetched from other nodes first, to keep it off the sink's tick thread.
 constexpr std::int64_t kMaxSinkRepairEntryCount = 1024;
@@ -23,9 +26,10 @@ void Fetcher::announce_position(NodeId source, LogPosition position) {
   if (log_.get_last_position() >= target_) {
     // Forced fetches may have backed off, but this gap is new.
     attempt_count_ = 0;
-    next_fetch_time_ = kDistantPast;
+    wait_start_ = kDistantPast;
   }
   target_ = std::max(target_, position);
+  if (std::ranges::count(announcers_, source) == 0) announcers_.push_back(source);
   if (source != context_.rig.get_sink() ||
       position.index - log_.get_last_index() <= kMaxSinkRepairEntryCount) {
     source_ = source;
@@ -41,22 +45,30 @@ void Fetcher::observe_update(NodeId source, const FeedUpdate& update, bool log_c
   if (log_changed) {
     source_ = source;
     attempt_count_ = 0;
-    next_fetch_time_ = context_.now + (update.continued ? kFetchTimeout : Duration());
+    wait_start_ = update.continued ? context_.now : kDistantPast;
   }
 }
 
 void Fetcher::poll(LogPosition release, bool forced) {
   const auto last = log_.get_last_position();
   if (last >= target_ && !forced) {
+    announcers_.clear();
     attempt_count_ = 0;
-    next_fetch_time_ = kDistantPast;
+    wait_start_ = kDistantPast;
     return;
   }
-  const auto timeout = attempt_count_ < kFastAttemptCount ? kFetchTimeout : kSlowFetchTimeout;
-  if (!context_.check_interval(next_fetch_time_, timeout)) return;
+  const bool retry_fast = attempt_count_ < kFastAttemptCount || !announcers_.empty();
+  if (!context_.check_deadline(wait_start_ + (retry_fast ? kFetchTimeout : kSlowFetchTimeout)))
+    return;
+  wait_start_ = context_.now;
+  context_.wake_at(context_.now + kFetchTimeout);
 
-  if (attempt_count_++ % 2 == 0) {
+  // Announcers take turns, so one that cannot receive does not hide one that can.
+  if (attempt_count_++ == 0) {
     send_request(source_, release);
+  } else if (!announcers_.empty() && attempt_count_ % kFallbackPeriod != 0) {
+    send_request(announcers_.front(), release);
+    announcers_.pop_front();
   } else {
     query_fallback_source(release);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "model/node.h"
@@ -30,11 +31,14 @@ class Fetcher {
   const Log& log_;
   std::vector<NodeId> fallback_sources_;
   std::size_t next_fallback_;
+  /// Nodes that have announced a missing position since they were last asked, oldest first.
+  std::deque<NodeId> announcers_;
+  /// Asked first: the node that last extended the log, or announced a small gap.
   NodeId source_;
   LogPosition target_;
   /// The end of the last slice that attached. It lets a log with a stale suffix make progress.
   LogPosition matched_;
-  LocalTime next_fetch_time_ = kDistantPast;
+  LocalTime wait_start_ = kDistantPast;
   int attempt_count_ = 0;
 };
 

@@ -31,6 +31,8 @@ void PreallocatedFile::ensure_open() {
   if (file_.is_open()) return;
   std::filesystem::create_directories(path_.parent_path());
   auto file = open_file(path_, O_WRONLY | O_CREAT);
+  // A killed process may have left an unsynced record, which must not be lost after a later one.
+  check_system_call(::fdatasync(file.get()), "fdatasync");
   sync_parent_directory(path_);
   sync_parent_directory(path_.parent_path());
   // Durability comes from fdatasync, so it does not matter if the file system rejects this flag.

@@ -98,6 +98,20 @@ TEST_F(RegressionTest, PlayerThatAwaitedAReleaseFetchesANewGapAtOnce) {
   EXPECT_EQ(blank_count_, 0);
 }
 
+TEST_F(RegressionTest, EmptySinkFetchesFromPlayersWhileTheVotersCannotHearIt) {
+  start_cluster();
+  EXPECT_THAT(send_request(make_cue()), is_acknowledged());
+  for (int round = 0; round < 20; ++round) {
+    kill_nodes({sink_});
+    get_disk(sink_).replace_content("");
+    cluster_->get_network().add_fault({sink_}, voters_, {.loss_percent = 100}, 400ms);
+    const auto tick = last_tick_;
+    start_nodes({sink_});
+    advance_time(250ms + (round * 100us));
+    EXPECT_GT(last_tick_, tick);
+  }
+}
+
 TEST_F(RegressionTest, RebootedSinkDoesNotInheritAnEarlierEraFromAnIsolatedPlayer) {
   start_cluster();
   const auto survivor = players_.front();
