@@ -27,7 +27,8 @@ void serve_fetch(NodeContext& context, NodeId requester, const FetchRequest& req
   const auto target = log.get_last_position();
   LogIndex after;
   for (const auto position : request.positions) {
-    if (position >= target) after = target.index;
+    // A voter fetches only released entries, which its log can lack despite a higher term.
+    if (position >= target && context.rig.get_role(requester) != Role::kVoter) after = target.index;
     if (log.contains(position)) after = std::max(after, position.index);
   }
   send_train(context, {&requester, 1}, log, after, target, release);

@@ -17,6 +17,8 @@ WriteAheadLog::WriteAheadLog(NodeContext& context, Disk& disk, std::optional<Mar
   log_ = std::move(stored->log);
   hard_state_ = stored->hard_state;
   durable_ = {hard_state_, log_.get_last_index(), stored->tail};
+  // An unmarked record may have been read from a cache, so its vote is synced again before use.
+  if (!marked || marked->tail != stored->tail) durable_.hard_state.voted_for = {};
   if (stored->damaged) {
     context_.record_event("log_file_damaged");
     hard_state_.complete = false;
