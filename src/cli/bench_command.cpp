@@ -1,4 +1,4 @@
-#include <nlohmann/json.hpp>
+#include <fmt/format.h>
 
 #include "cli/commands.h"
 #include "cli/rehearsal_options.h"
@@ -22,7 +22,7 @@ struct BenchOptions {
 
 struct ScenarioOutcome {
   std::string_view name;
-  /// "pass", "fail", or "error" if the run was aborted and has no figures.
+  /// "pass", "degraded", "fail", or "error" if the run was aborted and has no figures.
   std::string_view result;
   std::vector<Figure> figures;
 };
@@ -35,24 +35,24 @@ Result<ScenarioOutcome> run_scenario(const Scenario& scenario, RehearsalOptions 
   try {
     const auto result = run_rehearsal(options, termination, progress, scenario.run_script);
     if (!result) return tl::unexpected(result.error());
-    progress.print_text(fmt::format("\n{}\n", format_summary(*result)));
-    return ScenarioOutcome{scenario.name, result->has_passed() ? "pass" : "fail",
-                           list_figures(*result)};
+    const auto result_name = classify_result(*result, scenario.injects_faults);
+    progress.print_text(fmt::format("\n{}\n", format_summary(*result, result_name)));
+    return ScenarioOutcome{scenario.name, result_name, list_figures(*result)};
   } catch (const std::runtime_error& error) {
     progress.print_text(fmt::format("{} was aborted: {}\n", scenario.name, error.what()));
     return ScenarioOutcome{scenario.name, "error"};
   }
 }
 
+/// Boost.JSON would print 99.5 as 9.95E1. All names are identifiers, which need no escaping.
 void print_json(const std::vector<ScenarioOutcome>& outcomes, std::uint64_t seed) {
-  nlohmann::ordered_json document{{"seed", seed}};
+  std::vector<std::string> scenarios;
   for (const auto& [name, result, figures] : outcomes) {
-    auto& scenario = document["scenarios"][std::string(name)] = {{"result", result}};
-    for (const auto& figure : figures) {
-      scenario[std::string(figure.key)] = nlohmann::ordered_json::parse(figure.value);
-    }
+    auto members = fmt::format(R"("result":"{}")", result);
+    for (const auto& [key, value] : figures) members += fmt::format(R"(,"{}":{})", key, value);
+    scenarios.push_back(fmt::format(R"("{}":{{{}}})", name, members));
   }
-  fmt::print("{}\n", document.dump(2));
+  fmt::print("{{\"seed\":{},\"scenarios\":{{{}}}}}\n", seed, fmt::join(scenarios, ","));
 }
 
 Result<ExitStatus> run_bench(const BenchOptions& options) {
@@ -76,7 +76,7 @@ Result<ExitStatus> run_bench(const BenchOptions& options) {
   for (const auto& scenario : *scenarios) {
     const auto outcome = run_scenario(scenario, options.rehearsal, termination);
     if (!outcome) return tl::unexpected(outcome.error());
-    if (outcome->result != "pass") status = ExitStatus::kFailure;
+    if (outcome->result == "fail" || outcome->result == "error") status = ExitStatus::kFailure;
     outcomes.push_back(*outcome);
   }
   if (options.json) {

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
+#include <boost/json/serialize.hpp>
+#include <boost/json/value_from.hpp>
 
 #include "cli/commands.h"
 #include "config/media_versions.h"
@@ -67,15 +68,15 @@ Result<ExitStatus> run_stage(const MediaArguments& arguments) {
   const std::string version = format_media_version(manifest.compute_version());
   const auto asset_count = std::ranges::count_if(manifest.assets, &MediaAsset::size);
   if (arguments.json) {
-    const nlohmann::json object{{"version", version},
-                                {"asset_count", asset_count},
-                                {"player_count", local->players.size()},
-                                {"total_bytes", manifest.count_bytes()},
-                                {"copied_bytes", totals.copied_bytes},
-                                {"reused_bytes", totals.reused_bytes},
-                                {"present_bytes", totals.present_bytes},
-                                {"removed_assets", removed_assets}};
-    fmt::print("{}\n", object.dump());
+    const boost::json::object object{{"version", version},
+                                     {"asset_count", asset_count},
+                                     {"player_count", local->players.size()},
+                                     {"total_bytes", manifest.count_bytes()},
+                                     {"copied_bytes", totals.copied_bytes},
+                                     {"reused_bytes", totals.reused_bytes},
+                                     {"present_bytes", totals.present_bytes},
+                                     {"removed_assets", removed_assets}};
+    fmt::print("{}\n", serialize(object));
     return ExitStatus::kSuccess;
   }
   fmt::print("Staged version {} (assets: {}, local players: {}).\n", version, asset_count,

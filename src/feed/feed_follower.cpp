@@ -12,6 +12,9 @@ std::vector<NodeId> list_fallback_sources(const Rig& rig, NodeId id) {
   if (rig.get_role(id) == Role::kPlayer) {
     sources.push_back(rig.get_sink());
     sources.push_back(rig.get_partner(id));
+  } else {
+    std::ranges::copy(rig.list_nodes(Role::kPlayer), std::back_inserter(sources));
+    sources.push_back(sources.front());
   }
   return sources;
 }

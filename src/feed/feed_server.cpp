@@ -20,7 +20,9 @@ void FeedServer::serve_fetch(NodeId requester, const FetchRequest& request, LogP
   const auto target = log_.get_last_position();
   LogIndex after;
   for (const auto position : request.positions) {
-    if (position >= target) after = target.index;
+    // A voter fetches only released entries, which its log can lack despite a higher term.
+    if (position >= target && context_.rig.get_role(requester) != Role::kVoter)
+      after = target.index;
     if (log_.can_attach(position)) after = std::max(after, position.index);
   }
   const auto previous_count = std::ssize(context_.outbox);

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kRestartWarmUpTimeout = 50ms;
 constexpr Duration kColdWarmUpTimeout = 2s;
 
+/// The sink settles for a player's snapshot only if no node has sent it entries for this long.
+constexpr Duration kSnapshotDelay = 50ms;
 constexpr Duration kStatusInterval = 100ms;
 /// When lost releases and records are repaired, as percentages of a tick before its deadline.
 constexpr std::array kRepairPercentages{50, 32, 16};
@@ -40,29 +42,33 @@ Sink::Sink(NodeContext& context, Disk& disk, TickRecorder& recorder)
 
 void Sink::receive_message(const Origin& origin, const Message& message) {
   const auto release = store_.get_release();
-  std::visit(
-      Overloaded{
-          [&](const FrameRecord& record) { handle_record(origin, record); },
-          [&](const PlayerReport& report) { handle_report(origin, report); },
-          [&](const ReleaseRequest& request) {
-            leader_link_.receive_request(origin.node, request);
-            feed_.get_fetcher().announce_position(origin.node, request.limit);
-          },
-          [&](const FeedUpdate& update) { feed_.receive_update(origin.node, update, release); },
-          [&](const FetchRequest& request) {
-            // Voters take the entries up to `release` for committed.
-            if (log_.contains(release))
-              feed_.get_server().serve_fetch(origin.node, request, release);
-          },
-          [&](const Snapshot& snapshot) {
-            if (!presenting_) feed_.receive_snapshot(snapshot);
-          },
-          [&](const MediaReport& report) { media_table_.merge_report(report); },
-          [&](const ClockProbe& probe) { clock_.answer_probe(origin, probe); },
-          [&](const ClockReply& reply) { clock_.receive_reply(origin, reply); },
-          [](const auto&) {},
-      },
-      message);
+  std::visit(Overloaded{
+                 [&](const FrameRecord& record) { handle_record(origin, record); },
+                 [&](const PlayerReport& report) { handle_report(origin, report); },
+                 [&](const ReleaseRequest& request) {
+                   leader_link_.receive_request(origin.node, request);
+                   feed_.get_fetcher().announce_position(origin.node, request.limit);
+                 },
+                 [&](const FeedUpdate& update) {
+                   if (!update.slice.entries.empty() && log_.can_attach(update.slice.previous))
+                     feed_time_ = context_.now;
+                   feed_.receive_update(origin.node, update, release);
+                 },
+                 [&](const FetchRequest& request) {
+                   // Voters take the entries up to `release` for committed.
+                   if (log_.contains(release))
+                     feed_.get_server().serve_fetch(origin.node, request, release);
+                 },
+                 [&](const Snapshot& snapshot) {
+                   if (!presenting_ && context_.now - feed_time_ > kSnapshotDelay)
+                     feed_.receive_snapshot(snapshot);
+                 },
+                 [&](const MediaReport& report) { media_table_.merge_report(report); },
+                 [&](const ClockProbe& probe) { clock_.answer_probe(origin, probe); },
+                 [&](const ClockReply& reply) { clock_.receive_reply(origin, reply); },
+                 [](const auto&) {},
+             },
+             message);
 }
 
 void Sink::handle_record(const Origin& origin, const FrameRecord& record) {

@@ -65,6 +65,7 @@ class Sink final : public Node {
   /// The next tick to close. It advances whenever the clock runs, also before presentation starts.
   ShowFrame open_tick_;
   LocalTime tick_start_time_;
+  LocalTime feed_time_ = context_.now;
   std::size_t repair_count_ = 0;
   bool presenting_ = false;
   LocalTime warm_up_start_ = kDistantFuture;
