@@ -75,7 +75,7 @@ Result<ExitStatus> run_stage(const MediaArguments& arguments) {
                                      {"copied_bytes", totals.copied_bytes},
                                      {"reused_bytes", totals.reused_bytes},
                                      {"present_bytes", totals.present_bytes},
-                                     {"removed_assets", removed_assets}};
+                                     {"removed_assets", boost::json::value_from(removed_assets)}};
     fmt::print("{}\n", serialize(object));
     return ExitStatus::kSuccess;
   }

@@ -37,7 +37,7 @@ bool SnapshotBuilder::fold_batch(LogIndex release_index) {
   for (auto index = read_position_.index + 1; index <= last; ++index) {
     const auto operation = unsettled_.read_entry(log_, index);
     const auto* outcome = operation ? std::get_if<Outcome>(&*operation) : nullptr;
-    if (outcome == nullptr) continue;
+    if (outcome == nullptr || outcome->last_index <= position_.index) continue;
     unsettled_.pop_requests(outcome->last_index, [&](TimedRequest request) {
       CUELOCK_INVARIANT(schedule_.add_request(std::move(request)));
     });
