@@ -1,5 +1,7 @@
 #include "transfer/media_supervisor.h"
 
+#include <spdlog/spdlog.h>
+
 #include "staging/staging_fixture.h"
 #include "system/address.h"
 
@@ -51,6 +53,10 @@ struct TestPlayer {
 
 class MediaSupervisorTest : public StagingFixture {
  protected:
+  /// Creates the logger before any thread, as the daemon does. ThreadSanitizer cannot see the guard
+  /// of its lazy initialization in the uninstrumented library.
+  MediaSupervisorTest() { spdlog::set_level(spdlog::level::warn); }
+
   /// Gives `player` its own copy of asset 1, with one damaged chunk.
   void corrupt_chunk(NodeId player, std::size_t chunk_index) {
     write_file(get_path(player, 1), original);
