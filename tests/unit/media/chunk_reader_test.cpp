@@ -27,7 +27,7 @@ TEST_F(ManifestTest, SampleFramesAreDistinct) {
     frames.insert({read_frame(kShortAsset, frame), read_frame(kLongAsset, frame)});
   }
   EXPECT_EQ(frames.size(), 80);
-  EXPECT_EQ(std::filesystem::file_size(get_path(kShortAsset)), 40 * 4096);
+  EXPECT_EQ(std::filesystem::file_size(get_path(kShortAsset)), 42 * 4096);
 }
 
 TEST_F(ManifestTest, VersionCoversEveryField) {
@@ -46,8 +46,8 @@ TEST_F(ManifestTest, FileHashMatchesTheXxh3ReferenceValue) {
 }
 
 TEST_F(ChunkReaderTest, ReadsAShortLastChunk) {
-  ASSERT_TRUE(reader->read_chunk({kShortAsset, 2}, buffer));
-  EXPECT_EQ(std::string(buffer.data(), kMediaFrameBytes), read_frame(kShortAsset, 32));
+  ASSERT_TRUE(reader->read_chunk({kShortAsset, 10}, buffer));
+  EXPECT_EQ(std::string(buffer.data(), kMediaFrameBytes), read_frame(kShortAsset, 40));
 }
 
 TEST_F(ChunkReaderTest, RejectsOnlyTheChunkWithAFlippedBit) {

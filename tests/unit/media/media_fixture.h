@@ -36,7 +36,7 @@ class MediaFixture : public testing::Test {
   TemporaryDirectory directory;
   std::filesystem::path chunk_table_path = directory.get_path() / kChunkTableFileName;
   Manifest manifest =
-      write_sample_media({{"short", 40}, {"long", 1600}}, chunk_table_path, directory.get_path());
+      write_sample_media({{"short", 42}, {"long", 1600}}, chunk_table_path, directory.get_path());
 };
 
 }  // namespace cuelock
