@@ -1,0 +1,30 @@
+# The sink keeps the show clock
+
+## Problem
+
+The starting design had players follow the sink, the sink slew to the leader, and a new leader step
+forward if it was behind. Every election would then disturb the clock that 96 players follow, and
+every node would need a slewing loop.
+
+## Options
+
+1. **The leader is the reference.** It survives the loss of any node, but a stage without its sink is
+   dark anyway.
+2. **The sink is the reference.** The only clock that must never step back is the one that presents,
+   and that one is now a constant offset from `CLOCK_MONOTONIC`. Followers may step freely.
+
+Option 2 was built. Its cost is at the sink's restart, which must take the time from nodes that kept
+running. That needed *eras*, to tell a survivor of an earlier whole-rig restart from a current node;
+the first version still accepted such a survivor ([simulator findings](simulator-findings.md), 5).
+
+## The estimator
+
+A median or a regression over recent samples was the obvious choice. Queueing only adds delay,
+however, and on a shared host it is bursty and one-sided. So the offset comes from the single sample
+with the tightest bound after ageing, and the rate from two samples far apart. Both have a hard error
+bound, which a property test checks. With kernel receive timestamps the bound was 25 µs on one loaded
+host. In a unit test, ten minutes of holdover at 200 ppm drift by less than 1 ms, against 120 ms
+without a rate.
+
+Because both ends use kernel timestamps, a probe need not wake anybody. Settled nodes send it
+[deferred](burst-latency.md), and the wait of up to a tick adds at most 17 µs to the bound.
