@@ -10,6 +10,7 @@ void ConsensusChecker::observe_message(NodeId sender, NodeId /*destination*/,
   if (const auto* append = std::get_if<AppendRequest>(&message)) {
     check_single_leader(sender, append->term);
     check_append_request(*append);
+    check_commit_advance(*append);
   } else if (const auto* release = std::get_if<ReleaseRequest>(&message)) {
     if (sender != release->leader) return;
     check_single_leader(sender, release->round.term);
@@ -51,6 +52,19 @@ void ConsensusChecker::check_commit(Term leader_term, LogPosition position) {
   commit_term_ = leader_term;
 }
 
+/// Until a majority has an entry of the leader's term, a voter with a log of an intermediate term
+/// could be elected and replace whatever the leader commits.
+void ConsensusChecker::check_commit_advance(const AppendRequest& request) {
+  auto& commit_index =
+      commit_indexes_.try_emplace(request.term, request.commit_index).first->second;
+  if (std::exchange(commit_index, request.commit_index) >= request.commit_index) return;
+  if (!is_synced_on_majority(
+          [&](const Log& log) { return log.get_last_position().term >= request.term; })) {
+    throw Violation("entry {} is committed before a majority has synced an entry of term {}",
+                    commit_index.value, request.term.value);
+  }
+}
+
 void ConsensusChecker::observe_request(const Attempt& attempt) {
   submissions_.try_emplace(attempt.request.request_id, Submissions{attempt.sent_at})
       .first->second.voters.insert(attempt.voter);
@@ -78,18 +92,30 @@ void ConsensusChecker::check_durability(const Attempt& attempt) const {
 
 void ConsensusChecker::check_majority_reachable(const Attempt& attempt) const {
   const auto& [first_send_time, receivers] = submissions_.at(attempt.request.request_id);
-  NodeList reachable(receivers.begin(), receivers.end());
-  for (std::size_t index = 0; index < reachable.size(); ++index) {
-    for (const auto voter : exclude_nodes(cluster_.get_voters(), reachable)) {
-      if (!cluster_.get_network().is_down_since(reachable[index], voter, first_send_time)) {
-        reachable.push_back(voter);
-      }
-    }
-  }
-  if (2 * reachable.size() < cluster_.get_voters().size()) {
+  const auto can_send = [&, start = first_send_time](NodeId source, NodeId destination) {
+    return !cluster_.get_network().is_down_since(source, destination, start);
+  };
+  const auto can_receive = [&](NodeId node, NodeId peer) { return can_send(peer, node); };
+  const auto reaches_majority = [&](NodeId voter) {
+    return is_linked_to_majority(voter, can_send);
+  };
+  // A voter that can only receive may repeat the answer to a request that another one forwarded.
+  if (std::ranges::none_of(receivers, reaches_majority) ||
+      !is_linked_to_majority(attempt.voter, can_receive)) {
     throw Violation("P5: voter-{} acknowledged new request {} while cut off from a majority",
                     attempt.voter.value, attempt.request.request_id);
   }
+}
+
+bool ConsensusChecker::is_linked_to_majority(
+    NodeId voter, const std::function<bool(NodeId, NodeId)>& has_link) const {
+  NodeList linked{voter};
+  for (std::size_t index = 0; index < linked.size(); ++index) {
+    for (const auto peer : exclude_nodes(cluster_.get_voters(), linked)) {
+      if (has_link(linked[index], peer)) linked.push_back(peer);
+    }
+  }
+  return 2 * linked.size() > cluster_.get_voters().size();
 }
 
 /// A voter that had synced the entry before a fault destroyed its disk still counts.

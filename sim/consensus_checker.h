@@ -33,12 +33,18 @@ class ConsensusChecker final : public Observer {
   void check_single_leader(NodeId sender, Term term);
   void check_append_request(const AppendRequest& request);
   void check_commit(Term leader_term, LogPosition position);
+  void check_commit_advance(const AppendRequest& request);
   void check_durability(const Attempt& attempt) const;
   void check_majority_reachable(const Attempt& attempt) const;
+  /// Follows `has_link` transitively from `voter`.
+  [[nodiscard]] bool is_linked_to_majority(
+      NodeId voter, const std::function<bool(NodeId, NodeId)>& has_link) const;
   [[nodiscard]] bool is_synced_on_majority(const std::function<bool(const Log&)>& has_entry) const;
 
   Cluster& cluster_;
   std::map<Term, Incarnation> leaders_;
+  /// The last `commit_index` that the leader of each term sent.
+  std::map<Term, LogIndex> commit_indexes_;
   /// The highest position that a leader has declared committed, and that leader's term.
   LogPosition commit_position_;
   Term commit_term_;

@@ -1,5 +1,8 @@
 #include "sim/host.h"
 
+#include <array>
+#include <span>
+
 #include "player/player.h"
 #include "sink/sink.h"
 #include "voter/voter.h"
@@ -13,6 +16,7 @@ constexpr Duration kMinWakeLatency = 5us;
 constexpr Duration kMaxWakeLatency = 300us;
 /// Models the socket buffer: a paused process loses the datagrams beyond this count.
 constexpr std::size_t kMaxQueuedMessageCount = 2048;
+constexpr std::size_t kReceiveBatchSize = 8;
 
 }  // namespace
 
@@ -121,22 +125,34 @@ void Host::request_poll(GlobalTime time) {
 
 void Host::deliver_inputs() {
   auto& [context, node, voter, sink, requests] = *process_;
-  auto next = messages_.begin();
-  for (; next != messages_.end() && next->arrival <= scheduler_.get_time(); ++next) {
-    node->receive_message({next->sender, next->sender_incarnation,
-                           clock_.to_local_time(next->arrival), next->delivery},
-                          *next->message);
+  // The daemon reads its two sockets in alternating batches, so each is FIFO only by itself.
+  const auto urgent = std::ranges::stable_partition(
+      messages_.begin(), find_first_in_flight(),
+      [](const auto& queued) { return queued.delivery == Delivery::kDeferred; });
+  std::array sockets{std::span(messages_.begin(), urgent.begin()), std::span(urgent)};
+  while (!sockets[0].empty() || !sockets[1].empty()) {
+    for (auto& socket : sockets) {
+      const auto batch = socket.first(std::min(socket.size(), kReceiveBatchSize));
+      for (const auto& [arrival, sender, incarnation, message, delivery] : batch) {
+        node->receive_message({sender, incarnation, clock_.to_local_time(arrival), delivery},
+                              *message);
+      }
+      socket = socket.subspan(batch.size());
+    }
   }
-  messages_.erase(messages_.begin(), next);
+  discard_arrived_messages();
   for (auto& [arrival, attempt, request] : requests) {
     voter->submit_request(attempt, std::move(request), clock_.to_local_time(arrival));
   }
   requests.clear();
 }
 
+std::vector<Host::QueuedMessage>::iterator Host::find_first_in_flight() {
+  return std::ranges::upper_bound(messages_, scheduler_.get_time(), {}, &QueuedMessage::arrival);
+}
+
 void Host::discard_arrived_messages() {
-  messages_.erase(messages_.begin(), std::ranges::upper_bound(messages_, scheduler_.get_time(), {},
-                                                              &QueuedMessage::arrival));
+  messages_.erase(messages_.begin(), find_first_in_flight());
 }
 
 const PollOutput& Host::poll_process() {

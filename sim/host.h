@@ -109,6 +109,7 @@ class Host final : private TickRecorder {
 
   void create_node();
   void deliver_inputs();
+  [[nodiscard]] std::vector<QueuedMessage>::iterator find_first_in_flight();
   void discard_arrived_messages();
   void request_poll(GlobalTime time);
 

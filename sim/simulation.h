@@ -5,6 +5,8 @@
 
 #include "sim/cluster.h"
 #include "sim/consensus_checker.h"
+#include "sim/durability_checker.h"
+#include "sim/hold_checker.h"
 #include "sim/timing_checker.h"
 #include "sim/triggers.h"
 
@@ -55,6 +57,8 @@ class Simulation final : private Observer {
 
   Cluster cluster_;
   ConsensusChecker consensus_checker_{cluster_};
+  DurabilityChecker durability_checker_{cluster_};
+  HoldChecker hold_checker_{cluster_};
   TimingChecker timing_checker_{cluster_};
   /// Follows the checkers, so that they see a message before a trigger kills its sender.
   Triggers triggers_{cluster_};

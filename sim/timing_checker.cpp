@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kReadinessCheckInterval = 100ms;
 /// A cue is on time if its frame is within the lead of its send time plus this.
 constexpr Duration kTransitAllowance = 2ms;
+/// Two syncs, because one may be in progress, a round trip and four wake-ups take at most 6 ms.
+constexpr Duration kCommitTimeout = 7ms;
 
 }  // namespace
 
@@ -70,6 +72,36 @@ void TimingChecker::observe_sink_start(bool has_marker) {
                       kCatchUpTimeout / 1ms);
     }
   });
+}
+
+void TimingChecker::observe_message(NodeId sender, NodeId /*destination*/, const Message& message,
+                                    std::optional<GlobalTime> /*arrival*/) {
+  const auto* request = std::get_if<AppendRequest>(&message);
+  if (request == nullptr || request->term < leader_term_) return;
+  if (std::exchange(leader_term_, request->term) != request->term) append_times_.clear();
+  append_times_.try_emplace(request->slice.get_last_index(), cluster_.get_time());
+  append_times_.erase(append_times_.begin(), append_times_.upper_bound(request->commit_index));
+  if (append_times_.empty()) return;
+  const auto [index, append_time] = *append_times_.begin();
+  if (cluster_.get_time() > append_time + kCommitTimeout &&
+      get_voter_recovery_time() <= cluster_.get_time()) {
+    throw Violation("voter-{} did not commit entry {} within {} ms without a recent voter fault",
+                    sender.value, index.value, kCommitTimeout / 1ms);
+  }
+}
+
+GlobalTime TimingChecker::get_voter_recovery_time() const {
+  GlobalTime end;
+  for (const auto voter : cluster_.get_voters()) {
+    auto& host = cluster_.get_host(voter);
+    // A slow sync may outlast its fault.
+    end = std::max({end, host.get_process_fault_end() + kCatchUpTimeout,
+                    host.get_disk().get_fault_end() + kRecoveryTimeout});
+    for (const auto peer : cluster_.get_voters()) {
+      end = std::max(end, cluster_.get_network().get_fault_end(voter, peer) + kCatchUpTimeout);
+    }
+  }
+  return end;
 }
 
 void TimingChecker::observe_request(const Attempt& attempt) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <unordered_map>
 
@@ -20,6 +21,8 @@ class TimingChecker final : public Observer {
   explicit TimingChecker(Cluster& cluster);
 
   void observe_sink_start(bool has_marker) override;
+  void observe_message(NodeId sender, NodeId destination, const Message& message,
+                       std::optional<GlobalTime> arrival) override;
   void observe_request(const Attempt& attempt) override;
   void observe_reply(const Attempt& attempt) override;
   void observe_tick(const ClosedTick& tick) override;
@@ -32,11 +35,16 @@ class TimingChecker final : public Observer {
   void check_punctuality(const Attempt& attempt) const;
   /// The end of the last fault of `player`, its media or its link to the sink.
   [[nodiscard]] GlobalTime get_player_fault_end(NodeId player) const;
+  /// From when the voters, their disks and the links between them count as free of faults.
+  [[nodiscard]] GlobalTime get_voter_recovery_time() const;
 
   Cluster& cluster_;
   const Rig& rig_;
   GlobalTime last_tick_time_;
   GlobalTime last_presentation_time_;
+  Term leader_term_;
+  /// When the leader of `leader_term_` first sent each uncommitted slice, by its last index.
+  std::map<LogIndex, GlobalTime> append_times_;
   /// By request_id.
   std::unordered_map<std::string, AttemptId> first_attempts_;
 };

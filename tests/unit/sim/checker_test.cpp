@@ -60,6 +60,18 @@ TEST_F(CheckerTest, DetectsAcknowledgementByAMinority) {
   EXPECT_THAT([&] { checker.observe_reply(attempt_); }, is_violation("P5"));
 }
 
+TEST_F(CheckerTest, DetectsAcknowledgementOfARetryByAVoterThatCannotReceive) {
+  isolate_nodes({attempt_.voter});
+  ConsensusChecker checker(*cluster_);
+  attempt_.sent_at = cluster_->get_time();
+  auto first_attempt = attempt_;
+  first_attempt.voter = list_followers().front();
+  checker.observe_request(first_attempt);
+  checker.observe_request(attempt_);
+  EXPECT_NO_THROW(checker.observe_reply(first_attempt));
+  EXPECT_THAT([&] { checker.observe_reply(attempt_); }, is_violation("P5"));
+}
+
 TEST_F(CheckerTest, DetectsBlankTick) {
   EXPECT_THAT([&] { timing_->observe_tick({}); }, is_violation("blank"));
 }

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "sim/cluster.h"
+
+namespace cuelock::sim {
+
+/// A surface may miss a released cue only if it loses its players after the hold. The verifier
+/// sees no holds, so it accepts every miss that the reply reports.
+class HoldChecker final : public Observer {
+ public:
+  explicit HoldChecker(Cluster& cluster);
+
+  void observe_message(NodeId sender, NodeId destination, const Message& message,
+                       std::optional<GlobalTime> arrival) override;
+  void observe_reply(const Attempt& attempt) override;
+
+ private:
+  /// By surface: the highest index that any of its players has reported as held.
+  using HeldIndexes = std::vector<LogIndex>;
+
+  const Rig& rig_;
+  HeldIndexes held_indexes_;
+  /// By release index: `held_indexes_` when the sink first announced that release.
+  std::map<LogIndex, HeldIndexes> releases_;
+};
+
+}  // namespace cuelock::sim

@@ -1,0 +1,77 @@
+// More disks are lost than the fault model allows.
+
+#include "sim/scenario.h"
+
+namespace cuelock::sim {
+namespace {
+
+using DataLossTest = Scenario;
+
+TEST_F(DataLossTest, ForcedLeaderAdoptsACueThatIsReleasedAfterItsElection) {
+  start_cluster(make_rig(3, 1));
+  const auto old_leader = get_leader();
+  const auto followers = list_followers();
+  auto& network = cluster_->get_network();
+  network.add_fault({old_leader}, {sink_}, {.clogged = true, .filter = is_message<ReleaseRequest>},
+                    2s);
+  network.add_fault(followers, {sink_}, {.loss_percent = 100, .filter = is_message<ReleaseRequest>},
+                    3s);
+  kill_nodes({followers[1]});
+  const auto cue = make_scheduled_cue(300);
+  cluster_->submit_request(old_leader, cue);
+  advance_time(20ms);
+  const auto cue_index = get_status(old_leader).last_index;
+
+  kill_nodes({old_leader, followers[0]});
+  get_disk(followers[0]).replace_content("");
+  simulation_->get_consensus_checker().forget_commits();
+  start_nodes(followers);
+  for (const auto voter : followers) cluster_->get_host(voter).force_recovery();
+  advance_time(1s);
+  ASSERT_GT(get_generation(), 0);
+  ASSERT_LT(get_status(sink_).release_index, cue_index);
+
+  const auto& event_counts = simulation_->get_coverage().event_counts;
+  advance_until([&] { return event_counts.contains("leader_lacks_release"); }, 3s);
+  simulation_->get_consensus_checker().forget_commits();
+  advance_time(3s);
+  const auto reply = send_request(cue);
+  EXPECT_THAT(reply, is_on_time());
+  EXPECT_EQ(reply.log_index, cue_index);
+  EXPECT_EQ(presented_record_.cue_sequence, 1);
+  EXPECT_EQ(blank_count_, 0);
+}
+
+/// An acknowledged cue is lost, so the history cannot be verified. Progress is still required.
+class LostCueTest : public Scenario {
+ protected:
+  void TearDown() override { simulation_->heal_and_check_progress(); }
+};
+
+TEST_F(LostCueTest, RunningPlayersFollowTheLogAfterEveryDiskIsRestoredFromABackup) {
+  start_cluster(make_rig(3, 1));
+  ASSERT_THAT(send_request(make_cue()), is_on_time());
+  advance_time(100ms);
+  const auto backup_record = presented_record_;
+  const auto stateful_nodes = exclude_nodes(nodes_, players_);
+  std::map<NodeId, std::string> backups;
+  for (const auto node : stateful_nodes) backups[node] = get_disk(node).read_log();
+  ASSERT_THAT(send_request(make_cue()), is_on_time());
+  advance_time(100ms);
+  ASSERT_EQ(presented_record_.cue_sequence, 2);
+
+  cut_power(stateful_nodes);
+  for (const auto& [node, backup] : backups) get_disk(node).replace_content(backup);
+  simulation_->get_consensus_checker().forget_commits();
+  // A player keeps its release until it sees a higher one, and while it is ready it blocks that
+  // one.
+  isolate_nodes(players_, 1s);
+  start_nodes(stateful_nodes);
+  advance_time(1s + kRecoveryTimeout);
+  EXPECT_TRUE(simulation_->get_coverage().event_counts.contains("released_entries_replaced"));
+  EXPECT_EQ(presented_record_.show_frame, last_tick_);
+  EXPECT_EQ(presented_record_.history_hash, backup_record.history_hash);
+}
+
+}  // namespace
+}  // namespace cuelock::sim
