@@ -46,7 +46,7 @@ void ReferenceClock::poll() {
     }
     running_ = true;
     offset_ = start_time->time_since_epoch() - context_.now.time_since_epoch();
-    if (is_inherited()) {
+    if (best_sample_) {
       context_.record_event("clock_inherited");
     } else {
       context_.record_event("clock_era_started");

@@ -20,8 +20,8 @@ class ReferenceClock {
   void poll();
 
   [[nodiscard]] bool is_running() const { return running_; }
-  /// True if the time came from a node that kept running, which means that a show is in progress.
-  [[nodiscard]] bool is_inherited() const { return best_sample_.has_value(); }
+  /// True if the marker or another node has outlived the previous sink process.
+  [[nodiscard]] bool is_show_in_progress() const { return marked_time_ || best_sample_; }
   [[nodiscard]] const ClockBound& get_bound() const { return bound_; }
 
   /// These two require `is_running()`.

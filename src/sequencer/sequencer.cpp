@@ -8,6 +8,10 @@ constexpr Duration kSinkTimeout = 250ms;
 /// Time for the report of a release made just before the cutoff to arrive.
 constexpr Duration kReportDelay = 1ms;
 constexpr std::size_t kMaxUndecidedCount = 8192;
+/// A batch of any size costs two syncs and up to two wake-ups per surface. The gap between batches
+/// therefore grows, from a sixth of this interval after a quiet period to all of it.
+constexpr Duration kSustainedBatchInterval = 4ms;
+constexpr int kBatchGapDivisor = 6;
 
 }  // namespace
 
@@ -21,13 +25,22 @@ Sequencer::Sequencer(NodeContext& context, VoterStore& store, Ledger& ledger,
       request_{.leader = context.id, .round = {store.get_term(), 1}},
       release_index_(std::max(release_index, ledger.get_state().release_index)) {}
 
-void Sequencer::submit_request(const ReceivedRequest& received) {
-  const auto& ledger = ledger_.get_state();
-  if (!is_accepting() || ledger.undecided.size() >= kMaxUndecidedCount ||
-      ledger.find_request(received.request.request_id) != nullptr) {
-    return;
+void Sequencer::submit_request(ReceivedRequest received) {
+  if (ledger_.get_state().undecided.size() + queued_requests_.size() >= kMaxUndecidedCount) return;
+  queued_requests_.push_back(std::move(received));
+}
+
+void Sequencer::stamp_batch() {
+  if (!is_accepting()) queued_requests_.clear();
+  if (queued_requests_.empty() || !context_.check_deadline(next_batch_time_)) return;
+  sustained_time_ = std::max(sustained_time_, context_.now) + kSustainedBatchInterval;
+  next_batch_time_ = context_.now + (sustained_time_ - context_.now) / kBatchGapDivisor;
+  const auto inputs = get_stamp_inputs();
+  for (auto& received : queued_requests_) {
+    if (inputs.ledger.find_request(received.request.request_id) != nullptr) continue;
+    append_operation(stamp_request(std::move(received), inputs));
   }
-  append_operation(stamp_request(received, get_stamp_inputs()));
+  queued_requests_.clear();
 }
 
 void Sequencer::receive_report(NodeId sender, const ReleaseReport& report) {
@@ -68,6 +81,7 @@ void Sequencer::log_takeovers(const SinkStatus& status) {
 }
 
 void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters) {
+  stamp_batch();
   if (is_round_open()) check_unreleased_requests();
   if (is_round_open()) {
     const auto after = std::max(request_.limit.index, request_.reschedule_index - 1);

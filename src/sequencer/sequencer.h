@@ -18,9 +18,9 @@ class Sequencer {
   Sequencer(NodeContext& context, VoterStore& store, Ledger& ledger, const ClockFollower& clock,
             LogIndex release_index);
 
-  /// Stamps and appends a request. Drops it if it is a duplicate or cannot be stamped now; the
-  /// voter that received it repeats it until it is in the log.
-  void submit_request(const ReceivedRequest& received);
+  /// Queues a request for the next batch. It is dropped if it is a duplicate or cannot be stamped
+  /// now; the voter that received it repeats it until it is in the log.
+  void submit_request(ReceivedRequest received);
   /// Requires that the log has `report.release`.
   void receive_report(NodeId sender, const ReleaseReport& report);
   void log_takeovers(const SinkStatus& status);
@@ -35,6 +35,7 @@ class Sequencer {
   [[nodiscard]] StampInputs get_stamp_inputs() const;
 
   LogIndex append_operation(Operation operation);
+  void stamp_batch();
   void start_round();
   void append_reschedule(Incarnation sink_incarnation);
   void append_outcome(Outcome outcome);
@@ -52,6 +53,11 @@ class Sequencer {
   int miss_count_ = 0;
 
   std::int64_t report_sequence_ = 0;
+  std::vector<ReceivedRequest> queued_requests_;
+  LocalTime next_batch_time_ = kDistantPast;
+  /// When the batches so far would end at the sustained rate.
+  LocalTime sustained_time_ = kDistantPast;
+
   ShowTime sink_clock_era_;
   SurfaceSet dark_surfaces_;
   LocalTime presenting_time_ = kDistantPast;

@@ -28,10 +28,10 @@ std::optional<Refusal> find_refusal(const StampedRequest& stamped, ShowFrame fra
 
 }  // namespace
 
-Operation stamp_request(const ReceivedRequest& received, const StampInputs& inputs) {
+Operation stamp_request(ReceivedRequest received, const StampInputs& inputs) {
   const auto& [rig, ledger, now, dark_surfaces] = inputs;
-  const auto& request = received.request;
-  StampedRequest stamped{.request = request};
+  StampedRequest stamped{.request = std::move(received.request)};
+  const auto& request = stamped.request;
   if (std::holds_alternative<ServiceChange>(request.command)) return stamped;
 
   // The limit keeps a voter with a wrong clock from pushing `minimum_frame` into the future.

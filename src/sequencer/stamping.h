@@ -15,7 +15,7 @@ struct StampInputs {
 };
 
 /// Returns a StampedRequest or a RefusedRequest.
-[[nodiscard]] Operation stamp_request(const ReceivedRequest& received, const StampInputs& inputs);
+[[nodiscard]] Operation stamp_request(ReceivedRequest received, const StampInputs& inputs);
 
 /// Gives the requests above `release_index` another frame. `miss_count` is the number of
 /// consecutive missed cutoffs.

@@ -127,7 +127,7 @@ void Sink::close_due_ticks() {
 
 bool Sink::is_warm_up_over() {
   warm_up_start_ = std::min(warm_up_start_, context_.now);
-  const auto timeout = clock_.is_inherited() ? kRestartWarmUpTimeout : kColdWarmUpTimeout;
+  const auto timeout = clock_.is_show_in_progress() ? kRestartWarmUpTimeout : kColdWarmUpTimeout;
   const auto delivered =
       switcher_.find_delivered(open_tick_, timeline_.advance_to(open_tick_).get_history());
   return context_.now - warm_up_start_ >= timeout || confirmations_.has_cue_at(open_tick_) ||

@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kRequestTimeout = 1900ms;
 /// Requests wait this long for an election to end before they are refused.
 constexpr Duration kUnavailabilityGrace = 300ms;
-constexpr Duration kForwardInterval = 3ms;
+constexpr Duration kForwardInterval = 5ms;
 constexpr int kMaxForwardDoublingCount = 4;
 constexpr std::size_t kMaxAttemptCount = 16384;
 

@@ -121,7 +121,7 @@ void Voter::poll_gateway() {
   auto requests =
       gateway_.poll({store_.get_term(), raft_.get_commit_index(), get_unavailability()});
   if (sequencer_) {
-    for (const auto& received : requests) sequencer_->submit_request(received);
+    for (auto& received : requests) sequencer_->submit_request(std::move(received));
   } else if (const auto leader = raft_.get_leader()) {
     forward_requests(context_, *leader, std::move(requests));
   }
