@@ -62,3 +62,19 @@ also protects ticks from other programs.
 The leader spends about 1.2 ms stamping 200 cues, the HTTP thread about 1 ms each way, and a tick
 that falls inside the burst adds 4 to 6 ms, because it occupies every core. Every player still
 receives every entry.
+
+## Pacing the batches
+
+The demo then blanked one surface for one tick, outside any host stall, during 200 separate cues in
+100 ms. Natural batching had been expected to bound the work, but the voters outrank the players and
+are rarely behind, so they passed each cue on alone and starved rendering. The leader now spaces its
+batches: 0.7 ms after a quiet period, growing to 4 ms. A token bucket was rejected on paper, because
+it spends its tokens on the first few cues of a burst and makes the rest wait.
+
+| 2,000 separate cues per second for 2 s | On time | Not acknowledged | Defective ticks |
+| --- | --- | --- | --- |
+| Without pacing | 0% | 883 | 44 |
+| With pacing | 99.95% | 0 | 3 |
+
+`burst_separate` did not change (p50 19.9 and 20.0 ms). Ten times the arena's cue rate still
+saturates 8 cores that run all 102 nodes.

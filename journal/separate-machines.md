@@ -11,3 +11,28 @@ One host cannot answer three questions:
 
 Two machines suffice: one for the five voters, which loses power, and one for the sink, the players
 and the client.
+
+## Method
+
+Two virtual machines with 4 and 8 AMD EPYC cores, joined by a user-space tunnel with a 3 ms round
+trip, MTU 1500 and at most a few hundred Mbit/s. Both ran the unpacked archive, with 48 surfaces. Six
+clients sent single cues and occasional arrays of 200, and retried until each answer was final.
+`cuelock verify` checked the disks against their history.
+
+## Results
+
+| Run | Result |
+| --- | --- |
+| Two power losses of all voters, markers deleted; later 20 s of 53 ms syncs | 9,824 acknowledged cues, none lost; 0 defective ticks in 4,100. A control file written without a sync came back empty. 202 cues that were in flight were refused as too late. |
+| Disk throttled until a synced write took 130 ms | 632 cues deferred and reported, mostly by at most 32 frames; 11 refused as too late; 0 defective ticks; acknowledgement p50 about 0.5 s |
+| Clock | Locked, with an error bound of 1.5 ms on the voters |
+
+## Surprises
+
+- Even with a healthy disk, 60% of the cues were deferred, by up to 8 frames, and most cues were in
+  arrays. Every player receives every entry, which is about 2 MB per burst, and here all five voters
+  shared one slow link. That is the likely cause; it was not isolated. Sending a player only its own
+  actions would cut it.
+- The leader handed over 19 times in the 20 s of slow syncs. The throttle was shared and unfair, so
+  some follower always looked four times faster. No promise was affected.
+- The first power loss truncated the voters' text logs, so only the second cold election is on record.

@@ -67,3 +67,12 @@ opened. With `O_DIRECT` this needs a volatile disk cache, so only the simulated 
   buffer, so it dropped those of a healthy link.
 - Seed 23900: a crash of the simulator. A paused voter exited on a failed write after the healing
   step had restarted the others. A fatal signal now names its seed.
+
+## Found by the checks that the mutants prompted
+
+- **A vote was sent unsynced** (seeds 485 and 805). A recovering voter read its predecessor's
+  unsynced record and repeated the vote in it. A vote read without a marker is now synced again.
+- **No leader after a forced election that lacked a release.** The sink took the voters' higher term
+  to mean that they needed no entries.
+- **A marked sink used the 2 s cold warm-up** (seed 898), because one voter remembered an era that
+  was never presented. A marker now always selects the short warm-up.
