@@ -1,0 +1,34 @@
+# Snapshots for players, whole logs for voters
+
+## Problem
+
+A restarted player fetched and replayed the whole log, and every player kept it in memory. Both grow
+without bound, and a late release made a player replay it again on its frame thread.
+
+## What can go into a snapshot
+
+A copy of a node's live state is not safe. It may have executed a cue whose cancel it has not seen, or
+a release that the sink lost in a power failure; with the log gone it could not undo either. A margin
+such as "two seconds before now" fails for a player that is cut off, because its clock says nothing
+about what its log lacks. The bound has to come from the log. Each `Outcome` now carries a
+`settled_frame`, and the ledger refuses to stamp at or before it. A second evaluator follows released
+outcomes only, and the live one rebuilds from it. A player therefore decodes its own cues twice; the
+second time is after its record is made.
+
+## Options
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Transport | A TCP channel beside the feed; one more feed message | The feed. A surface's snapshot is 16 layers plus its scheduled cues, and the simulator covers it for free. A show with tens of thousands of scheduled cues would need a resumable transfer; it now falls back to the sink's log. |
+| Who keeps which surfaces | Every node keeps all; each keeps what it needs | What it needs. The price is that a sink restored from a player cannot serve other surfaces. |
+| Voter state | Snapshot the request table and drop the log; keep the log | Keep it. Every request id must be remembered and the history must stay on a majority's disks, so a voter's snapshot would be as large as its log. [Compacted segments](log-segments.md) remove the overhead instead. A voter's start time and memory grow with the history. |
+
+The rejected options were not built.
+
+## Mistakes
+
+- After installing a snapshot, the builder read the tail's older `Outcome` entries and moved its
+  position backwards, out of the log. 8 of the first 216 seeds found it, because the simulator draws
+  snapshot intervals down to one entry.
+- A `Reschedule` in the tail looked like one that had moved final cues, which would have caused a
+  rebuild on every release. It was caught on paper.
