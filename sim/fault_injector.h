@@ -76,8 +76,9 @@ class FaultInjector {
   void erase_disk(NodeId node, Duration duration);
   void roll_back_disk(NodeId node, Duration duration);
   void flip_bit(NodeId node, Duration duration);
+  void remove_segment(NodeId node, Duration duration);
   /// Restarts `node` with `content` on its disk, if the fault model allows another loss.
-  void replace_disk(NodeId node, std::string content, Duration duration);
+  void replace_disk(NodeId node, MemorySegments content, Duration duration);
   void forget_readmitted_voters();
 
   Cluster& cluster_;

@@ -3,6 +3,13 @@
 #include "sim/fault_injector.h"
 
 namespace cuelock::sim {
+namespace {
+
+auto draw_file(Random& random, MemorySegments& segments) {
+  return std::next(segments.files.begin(), random.draw_integer(0, std::ssize(segments.files) - 1));
+}
+
+}  // namespace
 
 std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
   using enum Target;
@@ -29,6 +36,7 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
       {"erase_disk", kVoterOrSink, &FaultInjector::erase_disk},
       {"roll_back_disk", kVoterOrSink, &FaultInjector::roll_back_disk},
       {"flip_bit", kVoterOrSink, &FaultInjector::flip_bit},
+      {"remove_segment", kVoterOrSink, &FaultInjector::remove_segment},
   };
 }
 
@@ -175,7 +183,7 @@ void FaultInjector::fail_disk(NodeId node, Duration duration) {
 }
 
 void FaultInjector::erase_disk(NodeId node, Duration duration) {
-  replace_disk(node, "", duration);
+  replace_disk(node, {}, duration);
 }
 
 void FaultInjector::roll_back_disk(NodeId node, Duration duration) {
@@ -187,17 +195,26 @@ void FaultInjector::roll_back_disk(NodeId node, Duration duration) {
 
 void FaultInjector::flip_bit(NodeId node, Duration duration) {
   auto content = cluster_.get_host(node).get_disk().read_log();
-  const auto block_count = content.size() / kDiskBlockBytes;
-  if (block_count > 0) {
+  if (!content.files.empty()) {
     // Most of a block is padding, and a damaged last record looks like a torn write.
-    const auto block = random_.draw_chance(30) ? block_count - 1 : random_.draw_index(block_count);
-    auto& byte = content[(block * kDiskBlockBytes) + random_.draw_index(128)];
+    const bool is_last = random_.draw_chance(30);
+    auto& file = (is_last ? std::prev(content.files.end()) : draw_file(random_, content))->second;
+    const auto last_block = (file.size() - 1) / kDiskBlockBytes;
+    const auto start =
+        kDiskBlockBytes * (is_last ? last_block : random_.draw_index(last_block + 1));
+    auto& byte = file[start + random_.draw_index(std::min<std::size_t>(128, file.size() - start))];
     byte = static_cast<char>(byte ^ (1 << random_.draw_index(8)));
   }
   replace_disk(node, std::move(content), duration);
 }
 
-void FaultInjector::replace_disk(NodeId node, std::string content, Duration duration) {
+void FaultInjector::remove_segment(NodeId node, Duration duration) {
+  auto content = cluster_.get_host(node).get_disk().read_log();
+  if (!content.files.empty()) content.files.erase(draw_file(random_, content));
+  replace_disk(node, std::move(content), duration);
+}
+
+void FaultInjector::replace_disk(NodeId node, MemorySegments content, Duration duration) {
   if (random_.draw_chance(50)) {
     crash_process(node, duration);
   } else {
@@ -206,7 +223,7 @@ void FaultInjector::replace_disk(NodeId node, std::string content, Duration dura
   if (node != rig_.get_sink()) {
     forget_readmitted_voters();
     auto damaged = damaged_voters_;
-    damaged[node] = !content.empty();
+    damaged[node] = !content.files.empty();
     const auto undetectable_count =
         std::ranges::count_if(damaged, [](const auto& voter) { return voter.second; });
     if (cluster_.get_time() < forced_recovery_end_ || damaged.size() > rig_.voter_count / 2 ||
@@ -214,8 +231,8 @@ void FaultInjector::replace_disk(NodeId node, std::string content, Duration dura
       return;
     damaged_voters_ = damaged;
   }
-  cluster_.report_fault("replace_disk",
-                        fmt::format("{} bytes={}", rig_.get_node_name(node), content.size()));
+  cluster_.report_fault("replace_disk", fmt::format("{} segments={}", rig_.get_node_name(node),
+                                                    content.files.size()));
   cluster_.get_host(node).get_disk().replace_content(std::move(content));
 }
 

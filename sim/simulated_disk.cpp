@@ -10,36 +10,45 @@ namespace {
 constexpr Duration kMinSyncDuration = 100us;
 constexpr Duration kMaxSyncDuration = 2ms;
 constexpr std::size_t kSectorBytes = 512;
-
-void write_bytes(std::string& file, std::uint64_t offset, std::string_view bytes) {
-  if (file.size() < offset) file.resize(offset);
-  file.replace(offset, bytes.size(), bytes);
-}
+/// A segment has 1, 2, 4 and so on up to 32 blocks.
+constexpr std::size_t kSegmentSizeCount = 6;
+constexpr Duration kMaxCompactionDuration = 1s;
 
 }  // namespace
 
-SimulatedDisk::SimulatedDisk(Scheduler& scheduler, Random& random, std::string content,
+SimulatedDisk::SimulatedDisk(Scheduler& scheduler, Random& random, std::string first_segment,
                              std::function<void()> completion_handler)
     : scheduler_(scheduler),
       random_(random),
       completion_handler_(std::move(completion_handler)),
       max_sync_duration_(random.draw_duration(kMinSyncDuration, kMaxSyncDuration)),
-      synced_bytes_(std::move(content)) {
-  parse_synced_bytes();
+      segment_bytes_(kDiskBlockBytes << random.draw_index(kSegmentSizeCount)),
+      synced_segments_(std::move(first_segment)) {
+  load_synced_log();
 }
 
-std::string SimulatedDisk::read_log() {
-  auto file = synced_bytes_;
-  for (const auto& [offset, bytes] : unsynced_writes_) write_bytes(file, offset, bytes);
-  return file;
+MemorySegments SimulatedDisk::read_log() const {
+  auto segments = synced_segments_;
+  for (const auto& write : unsynced_writes_) segments.write_bytes(write.address, write.blocks);
+  return segments;
 }
 
-void SimulatedDisk::start_write(std::uint64_t offset, std::string blocks) {
+Result<std::optional<Segment>> SimulatedDisk::read_next_segment(SegmentNumber minimum) const {
+  MemorySegments candidates;
+  const auto synced = synced_segments_.files.lower_bound(minimum);
+  if (synced != synced_segments_.files.end()) candidates.files.insert(*synced);
+  for (const auto& write : unsynced_writes_) candidates.write_bytes(write.address, write.blocks);
+  return candidates.read_next_segment(minimum);
+}
+
+void SimulatedDisk::start_write(LogWrite write) {
   CUELOCK_INVARIANT(write_state_ == WriteState::kSynced);
-  CUELOCK_INVARIANT(offset % kDiskBlockBytes == 0 && blocks.size() % kDiskBlockBytes == 0);
+  CUELOCK_INVARIANT(write.address.offset % kDiskBlockBytes == 0 &&
+                    write.blocks.size() % kDiskBlockBytes == 0);
+  CUELOCK_INVARIANT(write.address.segment >= next_segment_to_compact_);
   if (!unsynced_writes_.empty()) sync_writes();  // Those of a killed process.
   write_state_ = WriteState::kInProgress;
-  unsynced_writes_.push_back({offset, std::move(blocks)});
+  unsynced_writes_.push_back(std::move(write));
   const auto duration = scheduler_.get_time() < delay_end_
                             ? random_.draw_duration(min_delay_, max_delay_)
                             : random_.draw_duration(kMinSyncDuration, max_sync_duration_);
@@ -53,40 +62,66 @@ void SimulatedDisk::complete_write() {
     tear_unsynced_writes();
     write_state_ = WriteState::kFailed;
   } else {
+    schedule_compactions(unsynced_writes_.back().address.segment);
     sync_writes();
+    CUELOCK_INVARIANT(!synced_log_.damaged);
     write_state_ = WriteState::kSynced;
   }
   completion_handler_();
 }
 
 void SimulatedDisk::sync_writes() {
-  for (const auto& [offset, bytes] : std::exchange(unsynced_writes_, {})) {
-    write_bytes(synced_bytes_, offset, bytes);
-    if (offset < synced_log_.tail.offset) synced_log_ = {};
+  for (const auto& write : std::exchange(unsynced_writes_, {})) {
+    synced_segments_.apply_write(write);
+    if (write.address.pack_address() < synced_log_.tail.offset) synced_log_ = {};
   }
-  CUELOCK_INVARIANT(replay_log_records(synced_bytes_, synced_log_).has_value());
+  CUELOCK_INVARIANT(replay_log_records(synced_segments_, synced_log_).has_value());
+}
+
+/// Each rename is atomic and has its own delay, so a crash leaves any subset of them done.
+void SimulatedDisk::schedule_compactions(SegmentNumber end) {
+  for (; next_segment_to_compact_ < end; ++next_segment_to_compact_) {
+    scheduler_.schedule_task(
+        random_.draw_log_uniform_duration(kMinSyncDuration, kMaxCompactionDuration),
+        [this, number = next_segment_to_compact_, exit_count = exit_count_] {
+          if (exit_count != exit_count_ || is_failing()) return;
+          auto& file = synced_segments_.files.at(number);
+          if (auto compacted = compact_segment(file)) file = std::move(*compacted);
+          file.shrink_to_fit();
+        });
+  }
 }
 
 void SimulatedDisk::tear_unsynced_writes() {
-  for (const auto& [offset, bytes] : std::exchange(unsynced_writes_, {})) {
+  for (const auto& [address, bytes, sets_aside] : std::exchange(unsynced_writes_, {})) {
     const auto kept_percent = random_.draw_element(std::array{0, 50, 100});
     for (std::size_t start = 0; start < bytes.size(); start += kSectorBytes) {
       if (!random_.draw_chance(kept_percent)) continue;
-      write_bytes(synced_bytes_, offset + start,
-                  std::string_view(bytes).substr(start, kSectorBytes));
+      synced_segments_.write_bytes({address.segment, address.offset + start},
+                                   std::string_view(bytes).substr(start, kSectorBytes));
     }
   }
-  parse_synced_bytes();
+  load_synced_log();
 }
 
-void SimulatedDisk::parse_synced_bytes() {
-  synced_log_ = parse_log_file(synced_bytes_).value_or(StoredLog());
+void SimulatedDisk::load_synced_log() {
+  synced_log_ = load_log(synced_segments_).value_or(StoredLog());
 }
 
 void SimulatedDisk::handle_process_exit() {
-  if (write_state_ == WriteState::kInProgress && random_.draw_chance(50)) {
-    unsynced_writes_.pop_back();
+  if (write_state_ == WriteState::kInProgress) {
+    auto& write = unsynced_writes_.back();
+    if (std::exchange(write.sets_aside_later_segments, false) && random_.draw_chance(50)) {
+      // The process ends after the sync, with only some of the later segments renamed.
+      std::erase_if(synced_segments_.files, [&](const auto& file) {
+        return file.first > write.address.segment && random_.draw_chance(50);
+      });
+      sync_writes();
+    } else if (random_.draw_chance(50)) {
+      unsynced_writes_.pop_back();
+    }
   }
+  next_segment_to_compact_ = 0;
   write_state_ = WriteState::kSynced;
   ++exit_count_;
 }
@@ -111,11 +146,11 @@ void SimulatedDisk::clear_faults() {
   failure_end_ = std::min(failure_end_, scheduler_.get_time());
 }
 
-void SimulatedDisk::replace_content(std::string content) {
+void SimulatedDisk::replace_content(MemorySegments content) {
   destroyed_logs_.push_back(synced_log_.log);
   unsynced_writes_.clear();
-  synced_bytes_ = std::move(content);
-  parse_synced_bytes();
+  synced_segments_ = std::move(content);
+  load_synced_log();
 }
 
 }  // namespace cuelock::sim

@@ -5,21 +5,25 @@
 #include <string>
 #include <vector>
 
-#include "model/devices.h"
+#include "model/disk.h"
 #include "sim/random.h"
 #include "sim/scheduler.h"
 #include "storage/log_format.h"
+#include "storage/memory_segments.h"
 
 namespace cuelock::sim {
 
-/// A log file with a volatile cache, and a marker. It outlives the processes that use it.
+/// Log segments of a few blocks with a volatile cache and background compaction, and a marker. It
+/// outlives the processes that use it.
 class SimulatedDisk final : public Disk {
  public:
-  SimulatedDisk(Scheduler& scheduler, Random& random, std::string content,
+  SimulatedDisk(Scheduler& scheduler, Random& random, std::string first_segment,
                 std::function<void()> completion_handler);
 
-  [[nodiscard]] std::string read_log() override;
-  void start_write(std::uint64_t offset, std::string blocks) override;
+  [[nodiscard]] Result<std::optional<Segment>> read_next_segment(
+      SegmentNumber minimum) const override;
+  [[nodiscard]] std::uint64_t get_segment_bytes() const override { return segment_bytes_; }
+  void start_write(LogWrite write) override;
   [[nodiscard]] WriteState get_write_state() const override { return write_state_; }
   [[nodiscard]] std::optional<Marker> read_marker() override { return marker_; }
   void write_marker(const std::optional<Marker>& marker) override { marker_ = marker; }
@@ -35,7 +39,9 @@ class SimulatedDisk final : public Disk {
   void fail_writes(Duration duration = kForever);
   void clear_faults();
   /// Destroys synced data: models an old, empty or corrupted disk. No process may be running.
-  void replace_content(std::string content);
+  void replace_content(MemorySegments content);
+  /// A copy of every segment, including unsynced writes.
+  [[nodiscard]] MemorySegments read_log() const;
 
   [[nodiscard]] bool is_failing() const { return scheduler_.get_time() < failure_end_; }
   [[nodiscard]] GlobalTime get_fault_end() const { return std::max(delay_end_, failure_end_); }
@@ -45,25 +51,23 @@ class SimulatedDisk final : public Disk {
   [[nodiscard]] const std::vector<Log>& get_destroyed_logs() const { return destroyed_logs_; }
 
  private:
-  struct Write {
-    std::uint64_t offset = 0;
-    std::string bytes;
-  };
-
   void complete_write();
   void sync_writes();
+  void schedule_compactions(SegmentNumber end);
   void tear_unsynced_writes();
-  void parse_synced_bytes();
+  void load_synced_log();
 
   Scheduler& scheduler_;
   Random& random_;
   std::function<void()> completion_handler_;
   Duration max_sync_duration_;
+  std::uint64_t segment_bytes_;
 
-  std::string synced_bytes_;
+  MemorySegments synced_segments_;
   StoredLog synced_log_;
   std::vector<Log> destroyed_logs_;
-  std::vector<Write> unsynced_writes_;
+  std::vector<LogWrite> unsynced_writes_;
+  SegmentNumber next_segment_to_compact_ = 0;
   WriteState write_state_ = WriteState::kSynced;
   /// Identifies the current process, so that the completion of an earlier one's write is ignored.
   std::uint64_t exit_count_ = 0;

@@ -100,7 +100,9 @@ void write_data_directories(const ClusterConfig& config) {
     const fs::path data_directory = config.directory / node.data_directory;
     fs::create_directories(data_directory);
     if (node.role != Role::kVoter) continue;
-    write_file(data_directory / kLogFileName, make_initial_log_file());
+    fs::create_directory(data_directory / kLogDirectoryName);
+    write_file(get_segment_path(data_directory, 0), make_initial_log_file());
+    sync_parent_directory(data_directory / kLogDirectoryName);
     sync_parent_directory(data_directory);
   }
 }

@@ -62,7 +62,7 @@ void log_resource_usage(LocalTime start_time, Duration decode_cpu_time) {
 }
 
 FileDisk open_disk(const NodeConfig& node, const EventLoop& loop) {
-  return {node.data_directory / kLogFileName, node.marker_path, loop.make_waker()};
+  return {node.data_directory, node.marker_path, loop.make_waker()};
 }
 
 HttpServer start_http_server(const ClusterConfig& config, const NodeConfig& node,

@@ -1,45 +1,19 @@
 #pragma once
 
-// The devices that a host supplies to the state machines. Only the reads of Disk may block, and
-// they are called only from constructors.
+// The devices that a host supplies to the state machines. None of them blocks. model/disk.h has
+// the storage.
 
-#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
+#include "model/disk.h"
 #include "model/frame_record.h"
 #include "model/media.h"
 
 namespace cuelock {
-
-inline constexpr std::size_t kDiskBlockBytes = 4096;
-
-/// Three integers in memory-backed storage outside the data directory. A marker survives a restart
-/// of the process, is lost in a reboot, and is never rolled back with the disk.
-using Marker = std::array<std::uint64_t, 3>;
-
-/// The log file and the marker of a voter or the sink.
-class Disk {
- public:
-  enum class WriteState : std::uint8_t { kSynced, kInProgress, kFailed };
-
-  virtual ~Disk() = default;
-
-  /// The whole log file, which may end in preallocated zeros. Empty if there is none.
-  [[nodiscard]] virtual std::string read_log() = 0;
-  /// Writes and syncs whole blocks in the background; the host polls the node when that ends.
-  /// Requires the state kSynced.
-  virtual void start_write(std::uint64_t offset, std::string blocks) = 0;
-  /// The state of the last write; kSynced before the first. kFailed is permanent.
-  [[nodiscard]] virtual WriteState get_write_state() const = 0;
-
-  [[nodiscard]] virtual std::optional<Marker> read_marker() = 0;
-  /// Replaces or removes the marker, atomically with respect to a kill of the process.
-  virtual void write_marker(const std::optional<Marker>& marker) = 0;
-};
 
 struct MediaPosition {
   AssetId asset;

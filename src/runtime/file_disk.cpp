@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/invariant.h"
-#include "system/files.h"
+#include "runtime/scheduling.h"
 
 namespace cuelock {
 namespace {
@@ -16,13 +16,16 @@ constexpr std::uint64_t kMinReserveBytes = 2U << 20U;
 
 }  // namespace
 
-FileDisk::FileDisk(const std::filesystem::path& log_path, const std::filesystem::path& marker_path,
-                   std::function<void()> on_write_done)
-    : log_path_(log_path),
+FileDisk::FileDisk(const std::filesystem::path& data_directory,
+                   const std::filesystem::path& marker_path, std::function<void()> on_write_done,
+                   std::uint64_t segment_bytes)
+    : directory_(data_directory),
+      segment_bytes_(segment_bytes),
       on_write_done_(std::move(on_write_done)),
       marker_(marker_path),
-      file_(log_path),
-      writer_([this] { run_writer(); }) {}
+      writer_([this] { run_writer(); }) {
+  compactor_.post_task([] { set_thread_priority(Priority::kNormal); });
+}
 
 FileDisk::~FileDisk() {
   {
@@ -33,20 +36,24 @@ FileDisk::~FileDisk() {
   writer_.join();
 }
 
-std::string FileDisk::read_log() {
-  auto bytes = read_file(log_path_);
-  if (bytes) return std::move(*bytes);
-  spdlog::info("starting with an empty log: {}", bytes.error().message);
-  return {};
+Result<std::optional<Segment>> FileDisk::read_next_segment(SegmentNumber minimum) const {
+  auto segment = directory_.read_next_segment(minimum);
+  if (segment) return segment;
+  spdlog::warn("ignoring a log segment: {}", segment.error().message);
+  // An empty segment lets the replay continue, and find the damage if later segments exist.
+  std::error_code error;
+  if (std::filesystem::exists(directory_.get_path(minimum), error)) return Segment{minimum, ""};
+  return std::nullopt;
 }
 
-void FileDisk::start_write(std::uint64_t offset, std::string blocks) {
+void FileDisk::start_write(LogWrite write) {
   CUELOCK_INVARIANT(state_ == WriteState::kSynced);
-  CUELOCK_INVARIANT(offset % kDiskBlockBytes == 0 && blocks.size() % kDiskBlockBytes == 0);
+  CUELOCK_INVARIANT(write.address.offset % kDiskBlockBytes == 0 &&
+                    write.blocks.size() % kDiskBlockBytes == 0);
   state_ = WriteState::kInProgress;
   {
     const std::scoped_lock lock(mutex_);
-    pending_write_ = Write{offset, std::move(blocks)};
+    pending_write_ = std::move(write);
   }
   changed_.notify_one();
 }
@@ -60,44 +67,83 @@ void FileDisk::run_writer() {
   ::pthread_setname_np(::pthread_self(), "log-writer");
   const auto has_work = [this] { return pending_write_ || stopping_; };
   while (true) {
+    auto* const file_to_extend = find_file_to_extend();
     std::unique_lock lock(mutex_);
-    if (!may_extend_ || file_.get_reserve_bytes() >= kTargetReserveBytes) {
+    if (file_to_extend == nullptr) {
       changed_.wait(lock, has_work);
-    } else if (file_.get_reserve_bytes() >= kMinReserveBytes) {
+    } else if (segments_->get_reserve_bytes() >= kMinReserveBytes) {
       changed_.wait_for(lock, kIdleDelay, has_work);
     }
     if (stopping_ && !pending_write_) return;
-    const std::optional<Write> write = std::exchange(pending_write_, std::nullopt);
+    const std::optional<LogWrite> write = std::exchange(pending_write_, std::nullopt);
     lock.unlock();
     if (write) {
       perform_write(*write);
-    } else {
-      extend_reserve();
+    } else if (file_to_extend != nullptr) {
+      extend_reserve(*file_to_extend);
     }
   }
 }
 
-void FileDisk::perform_write(const Write& write) {
+void FileDisk::perform_write(const LogWrite& write) {
+  const auto number = write.address.segment;
+  const bool is_new_segment = !segments_ || segments_->current_number != number;
   try {
-    file_.write_blocks(write.offset, write.blocks);
+    if (is_new_segment) select_segment(number);
+    segments_->current.write_blocks(write.address.offset, write.blocks);
+    if (write.sets_aside_later_segments) directory_.set_aside_segments_after(number);
     may_extend_ = true;
     state_ = WriteState::kSynced;
   } catch (const std::system_error& error) {
     // Never retried: after a failed sync the kernel may report success for data that it dropped.
-    failure_message_ =
-        fmt::format("cannot write {}: {}", log_path_.string(), error.code().message());
+    failure_message_ = fmt::format("cannot write {}: {}", directory_.get_path(number).string(),
+                                   error.code().message());
     may_extend_ = false;
     state_ = WriteState::kFailed;
   }
+  const bool may_compact = is_new_segment && state_ != WriteState::kFailed;
   on_write_done_();
+  if (may_compact) compactor_.post_task([this, number] { compact_segments_before(number); });
 }
 
-void FileDisk::extend_reserve() {
+void FileDisk::select_segment(SegmentNumber number) {
+  CUELOCK_INVARIANT(!segments_ || number == segments_->current_number + 1);
+  // The previous process may have ended between writing a sealing record and syncing it.
+  if (!segments_ && number > 0) directory_.sync_segment(number - 1);
+  auto current =
+      segments_ ? std::move(segments_->next) : PreallocatedFile(directory_.get_path(number));
+  segments_ = std::make_unique<OpenSegments>(
+      OpenSegments{number, std::move(current), PreallocatedFile(directory_.get_path(number + 1))});
+}
+
+PreallocatedFile* FileDisk::find_file_to_extend() {
+  if (!may_extend_ || segments_->get_reserve_bytes() >= kTargetReserveBytes) return nullptr;
+  // Each file extends one step beyond `segment_bytes_`, where a sealing record may end.
+  for (auto* file : {&segments_->current, &segments_->next}) {
+    if (file->get_file_bytes() <= segment_bytes_) return file;
+  }
+  return nullptr;
+}
+
+void FileDisk::extend_reserve(PreallocatedFile& file) {
   try {
-    file_.extend_reserve(kTargetReserveBytes);
+    const auto other_bytes = segments_->get_reserve_bytes() - file.get_reserve_bytes();
+    file.extend_reserve(kTargetReserveBytes - other_bytes);
   } catch (const std::system_error&) {
     // Only zeros are lost. If the cause persists, a real write reports it.
     may_extend_ = false;
+  }
+}
+
+void FileDisk::compact_segments_before(SegmentNumber end) {
+  for (; next_segment_to_compact_ < end; ++next_segment_to_compact_) {
+    try {
+      if (next_segment_to_compact_ == 0) directory_.remove_temporary_files();
+      directory_.compact_segment_file(next_segment_to_compact_);
+    } catch (const std::exception& error) {
+      // The segment stays valid, and the next process retries.
+      spdlog::warn("cannot compact log segment {}: {}", next_segment_to_compact_, error.what());
+    }
   }
 }
 

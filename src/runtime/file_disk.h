@@ -4,31 +4,38 @@
 #include <condition_variable>
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <thread>
 
-#include "model/devices.h"
+#include "model/disk.h"
 #include "runtime/marker_file.h"
 #include "runtime/preallocated_file.h"
+#include "runtime/segment_directory.h"
+#include "storage/log_format.h"
+#include "system/worker_thread.h"
 
 namespace cuelock {
 
-/// A log file that a background thread writes, and a marker file.
+/// Log segments that one background thread writes and another compacts, and a marker file.
 class FileDisk final : public Disk {
  public:
-  /// While idle, the writer thread keeps this many bytes of zeros after the last write.
+  /// While idle, the writer thread keeps this many bytes of zeros after the last write, in the
+  /// current segment and the next.
   static constexpr std::uint64_t kTargetReserveBytes = 8U << 20U;
 
   /// The writer thread calls `on_write_done` after each write, failed or not. Throws
-  /// std::system_error only for the marker; an unusable log file fails the first write.
-  FileDisk(const std::filesystem::path& log_path, const std::filesystem::path& marker_path,
-           std::function<void()> on_write_done);
-  /// Finishes the write in progress.
+  /// std::system_error only for the marker; an unusable directory fails the first write.
+  FileDisk(const std::filesystem::path& data_directory, const std::filesystem::path& marker_path,
+           std::function<void()> on_write_done, std::uint64_t segment_bytes = kDefaultSegmentBytes);
+  /// Finishes the write and the compactions in progress.
   ~FileDisk() override;
 
-  /// An unreadable file is logged and counts as an empty disk, from which every role recovers.
-  [[nodiscard]] std::string read_log() override;
-  void start_write(std::uint64_t offset, std::string blocks) override;
+  /// An unreadable segment is logged and counts as lost data, from which every role recovers.
+  [[nodiscard]] Result<std::optional<Segment>> read_next_segment(
+      SegmentNumber minimum) const override;
+  [[nodiscard]] std::uint64_t get_segment_bytes() const override { return segment_bytes_; }
+  void start_write(LogWrite write) override;
   [[nodiscard]] WriteState get_write_state() const override { return state_; }
   /// The path and the cause. Requires the state kFailed.
   [[nodiscard]] const std::string& get_failure_message() const;
@@ -37,16 +44,26 @@ class FileDisk final : public Disk {
   void write_marker(const std::optional<Marker>& marker) override { marker_.write_marker(marker); }
 
  private:
-  struct Write {
-    std::uint64_t offset = 0;
-    std::string blocks;
+  struct OpenSegments {
+    SegmentNumber current_number;
+    PreallocatedFile current;
+    PreallocatedFile next;
+
+    [[nodiscard]] std::uint64_t get_reserve_bytes() const {
+      return current.get_reserve_bytes() + next.get_reserve_bytes();
+    }
   };
 
   void run_writer();
-  void perform_write(const Write& write);
-  void extend_reserve();
+  void perform_write(const LogWrite& write);
+  void select_segment(SegmentNumber number);
+  /// The file that needs more zeros, or null.
+  [[nodiscard]] PreallocatedFile* find_file_to_extend();
+  void extend_reserve(PreallocatedFile& file);
+  void compact_segments_before(SegmentNumber end);
 
-  const std::filesystem::path log_path_;
+  const SegmentDirectory directory_;
+  const std::uint64_t segment_bytes_;
   const std::function<void()> on_write_done_;
   MarkerFile marker_;
   std::atomic<WriteState> state_ = WriteState::kSynced;
@@ -54,13 +71,18 @@ class FileDisk final : public Disk {
   std::string failure_message_;
 
   // Used only by the writer thread.
-  PreallocatedFile file_;
+  /// Null until the first write identifies the current segment.
+  std::unique_ptr<OpenSegments> segments_;
   /// Cleared by any error and set by a successful write, which bounds the retries.
-  bool may_extend_ = true;
+  bool may_extend_ = false;
+
+  /// Used only by `compactor_`, which gets one task per segment.
+  SegmentNumber next_segment_to_compact_ = 0;
+  WorkerThread compactor_{"log-compactor"};
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::optional<Write> pending_write_;
+  std::optional<LogWrite> pending_write_;
   bool stopping_ = false;
   std::thread writer_;
 };

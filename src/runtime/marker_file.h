@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <optional>
 
-#include "model/devices.h"
+#include "model/disk.h"
 #include "system/file_descriptor.h"
 
 namespace cuelock {

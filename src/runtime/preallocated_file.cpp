@@ -34,7 +34,9 @@ void PreallocatedFile::ensure_open() {
   // A killed process may have left an unsynced record, which must not be lost after a later one.
   check_system_call(::fdatasync(file.get()), "fdatasync");
   sync_parent_directory(path_);
+  // The log directory and the data directory may be new too.
   sync_parent_directory(path_.parent_path());
+  sync_parent_directory(path_.parent_path().parent_path());
   // Durability comes from fdatasync, so it does not matter if the file system rejects this flag.
   ::fcntl(file.get(), F_SETFL, O_DIRECT);
   const std::uint64_t size = check_system_call(::lseek(file.get(), 0, SEEK_END), "lseek");

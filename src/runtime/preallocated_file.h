@@ -6,14 +6,14 @@
 #include <string_view>
 #include <vector>
 
-#include "model/devices.h"
+#include "model/disk.h"
 #include "system/file_descriptor.h"
 
 namespace cuelock {
 
 /// A file of blocks that ends in a reserve of written zeros. Overwriting the reserve changes no
 /// metadata, so its sync does not wait for the file system's journal; fallocate does not achieve
-/// that. The first write or extension opens the file, and creates it and its directory if needed.
+/// that. The first write or extension opens the file, and creates it and its directories if needed.
 /// Both block, and throw std::system_error.
 class PreallocatedFile {
  public:
@@ -24,6 +24,8 @@ class PreallocatedFile {
   /// Appends and syncs one step of zeros, unless the reserve already has `target_bytes`.
   void extend_reserve(std::uint64_t target_bytes);
 
+  /// 0 if the file is not open yet.
+  [[nodiscard]] std::uint64_t get_file_bytes() const { return size_; }
   /// The number of bytes after the last write, or 0 if the file is not open yet.
   [[nodiscard]] std::uint64_t get_reserve_bytes() const { return size_ - last_write_end_; }
 

@@ -1,23 +1,30 @@
 #pragma once
 
-// The log file of a voter or the sink; docs/formats.md has the layout.
+// The log segments of a voter or the sink; docs/formats.md has the layout.
 
 #include <cstdint>
+#include <filesystem>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/result.h"
+#include "model/disk.h"
 #include "model/stored_state.h"
 
 namespace cuelock {
 
-inline constexpr std::string_view kLogFileName = "cue.log";
+/// The subdirectory of a data directory that holds the segments.
+inline constexpr std::string_view kLogDirectoryName = "cues";
+inline constexpr std::uint64_t kDefaultSegmentBytes = 16U << 20U;
 
 /// The end of a chain of records.
 struct LogFileTail {
+  /// The packed LogAddress of the next record.
   std::uint64_t offset = 0;
   std::uint64_t hash = 0;
+
+  [[nodiscard]] LogAddress get_address() const { return LogAddress::unpack_address(offset); }
   bool operator==(const LogFileTail&) const = default;
 };
 
@@ -27,23 +34,36 @@ struct StoredLog {
   LogFileTail tail;
   /// The process that wrote the last record.
   Incarnation writer;
-  /// A valid record follows an invalid one, so synced data was lost, not just a torn last write.
+  /// A valid record follows an invalid or missing one, so synced data was lost, not just a torn
+  /// last write.
   bool damaged = false;
+  /// If `damaged`: the tail's segment has only zeros from this block boundary on.
+  std::uint64_t damage_end_offset = 0;
+  std::size_t compacted_segment_count = 0;
 };
 
-/// Encodes `record` as whole blocks to be written at `tail.offset`, and advances `tail`.
-[[nodiscard]] std::string encode_log_blocks(const LogRecord& record, LogFileTail& tail);
+[[nodiscard]] std::filesystem::path get_segment_path(const std::filesystem::path& data_directory,
+                                                     SegmentNumber number);
 
-/// Replays the valid prefix of a log file, or only up to `stop_at` if the chain passes through it.
-/// Fails only if the file has an unsupported format version.
-[[nodiscard]] Result<StoredLog> parse_log_file(std::string_view bytes,
-                                               std::optional<LogFileTail> stop_at = std::nullopt);
+/// Encodes `record` as whole blocks to be written at `tail`, and advances `tail`. A record that
+/// ends at or after `segment_bytes` seals its segment, and `tail` moves to the start of the next.
+[[nodiscard]] std::string encode_log_blocks(const LogRecord& record, LogFileTail& tail,
+                                            std::uint64_t segment_bytes = kDefaultSegmentBytes);
 
-/// Continues `parse_log_file` from `stored.tail`, for a file that has grown.
-[[nodiscard]] Result<> replay_log_records(std::string_view bytes, StoredLog& stored,
+/// Replays the valid prefix of a log, or only up to `stop_at` if the chain passes through it. Holds
+/// one segment at a time. Fails only if `segments` does, or on an unsupported format version.
+[[nodiscard]] Result<StoredLog> load_log(const SegmentReader& segments,
+                                         std::optional<LogFileTail> stop_at = std::nullopt);
+
+/// Continues `load_log` from `stored.tail`, whose segment must not have been compacted since.
+[[nodiscard]] Result<> replay_log_records(const SegmentReader& segments, StoredLog& stored,
                                           std::optional<LogFileTail> stop_at = std::nullopt);
 
-/// The log file of a voter in a new cluster. A missing file never means a new cluster.
+/// One unpadded record whose replay has the same result, including the tail, as that of the sealed
+/// segment `bytes`. Returns nothing if the segment is unsealed, damaged or already compacted.
+[[nodiscard]] std::optional<std::string> compact_segment(std::string_view bytes);
+
+/// Segment 0 of a voter in a new cluster. A missing file never means a new cluster.
 [[nodiscard]] std::string make_initial_log_file();
 
 }  // namespace cuelock

@@ -8,10 +8,10 @@ namespace cuelock {
 
 WriteAheadLog::WriteAheadLog(NodeContext& context, Disk& disk, std::optional<MarkedTail> marked)
     : context_(context), disk_(disk) {
-  const auto bytes = disk.read_log();
-  auto stored = parse_log_file(bytes);
+  auto stored = load_log(disk);
   if (stored && marked && stored->tail != marked->tail && stored->writer == marked->writer) {
-    stored = parse_log_file(bytes, marked->tail);
+    stored->log = {};  // Halves the peak memory.
+    stored = load_log(disk, marked->tail);
   }
   if (!stored) throw std::runtime_error(stored.error().message);
   log_ = std::move(stored->log);
@@ -22,8 +22,9 @@ WriteAheadLog::WriteAheadLog(NodeContext& context, Disk& disk, std::optional<Mar
   if (stored->damaged) {
     context_.record_event("log_file_damaged");
     hard_state_.complete = false;
-    erase_end_ = (bytes.find_last_not_of('\0') / kDiskBlockBytes + 1) * kDiskBlockBytes;
+    damage_end_offset_ = stored->damage_end_offset;
   }
+  if (stored->compacted_segment_count > 0) context_.record_event("compacted_segment_loaded");
 }
 
 Duration WriteAheadLog::get_sync_duration() const {
@@ -63,12 +64,18 @@ void WriteAheadLog::start_write() {
   if (!is_write_due()) return;
   const auto last_index = log_.get_last_index();
   auto tail = durable_.tail;
-  auto blocks = encode_log_blocks(
-      {hard_state_, log_.copy_slice(durable_.last_index, last_index), context_.incarnation}, tail);
-  blocks.resize(std::max(tail.offset, std::exchange(erase_end_, 0)) - durable_.tail.offset);
+  LogWrite write{.address = tail.get_address()};
+  write.blocks = encode_log_blocks(
+      {hard_state_, log_.copy_slice(durable_.last_index, last_index), context_.incarnation}, tail,
+      disk_.get_segment_bytes());
+  if (const auto end_offset = std::exchange(damage_end_offset_, std::nullopt)) {
+    const auto offset = write.address.offset;
+    write.blocks.resize(std::max(offset + write.blocks.size(), *end_offset) - offset);
+    write.sets_aside_later_segments = true;
+  }
   in_progress_ = {hard_state_, last_index, tail};
   write_start_ = context_.now;
-  disk_.start_write(durable_.tail.offset, std::move(blocks));
+  disk_.start_write(std::move(write));
 }
 
 }  // namespace cuelock

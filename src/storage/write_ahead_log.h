@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "model/devices.h"
+#include "model/disk.h"
 #include "model/node.h"
 #include "storage/log_format.h"
 
@@ -26,7 +26,7 @@ class WriteAheadLog {
     Incarnation writer;
   };
 
-  /// Loads the file. Discards a record that `marked.writer` wrote after `marked.tail`.
+  /// Loads the log. Discards a record that `marked.writer` wrote after `marked.tail`.
   WriteAheadLog(NodeContext& context, Disk& disk, std::optional<MarkedTail> marked);
 
   [[nodiscard]] const Log& get_log() const { return log_; }
@@ -57,8 +57,9 @@ class WriteAheadLog {
   std::optional<Checkpoint> in_progress_;
   LocalTime write_start_;
   Duration last_sync_duration_{};
-  /// The first write erases the unusable records of a damaged file up to this offset.
-  std::uint64_t erase_end_ = 0;
+  /// Set for a damaged log. The first write erases the unusable records of its segment up to this
+  /// offset, and sets the later segments aside.
+  std::optional<std::uint64_t> damage_end_offset_;
 };
 
 }  // namespace cuelock

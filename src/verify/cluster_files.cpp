@@ -3,23 +3,23 @@
 #include <fstream>
 
 #include "runtime/frame_log_writer.h"
+#include "runtime/segment_directory.h"
 #include "storage/log_format.h"
-#include "system/files.h"
 #include "system/system_call.h"
 
 namespace cuelock {
 namespace {
 
 Result<Log> read_node_log(const NodeConfig& node, DamageList& damage) {
-  const auto path = node.data_directory / kLogFileName;
-  if (!std::filesystem::exists(path)) return Log();
-  const auto bytes = read_file(path);
-  if (!bytes) return tl::unexpected(bytes.error());
-  auto stored = parse_log_file(*bytes);
-  if (!stored) return make_error("{}: {}", path.string(), stored.error().message);
+  const SegmentDirectory segments(node.data_directory);
+  auto stored = load_log(segments);
+  // A running node that starts a segment between two reads looks damaged to that pass.
+  if (stored && stored->damaged) stored = load_log(segments);
+  if (!stored) return make_error("{}: {}", node.data_directory.string(), stored.error().message);
   if (stored->damaged) {
-    damage.push_back(
-        fmt::format("{}: the record at byte {} is damaged", path.string(), stored->tail.offset));
+    const auto [number, offset] = stored->tail.get_address();
+    damage.push_back(fmt::format("{}: the record at byte {} is damaged or missing",
+                                 segments.get_path(number).string(), offset));
   }
   return std::move(stored->log);
 }

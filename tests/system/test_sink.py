@@ -1,6 +1,7 @@
 """Restarts, pauses and a full disk of the sink, and restarts of the whole rig."""
 
 import os
+import shutil
 import signal
 import time
 
@@ -64,7 +65,7 @@ def test_sink_gets_log_and_time_from_players_when_no_voter_runs(show):
     with faults.kill_nodes(show, cluster.voters):
         cluster.wait_for_status(lambda status: not status["ready"], "the loss of readiness")
         with faults.kill_nodes(show, ["sink"]):
-            (cluster.get_data_directory("sink") / "cue.log").unlink()
+            shutil.rmtree(cluster.get_data_directory("sink") / "cues")
         for surface in cluster.surfaces:
             cluster.wait_for_standby(surface)
         show.wait_past_frame(last_frame)

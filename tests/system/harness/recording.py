@@ -61,7 +61,9 @@ def read_exports(cluster, record):
     assert header == [*Row._fields, "muted"], f"unexpected CSV header {header}"
     record.rows = [parse_row(fields) for fields in reader]
     for voter in cluster.voters:
-        content = (cluster.get_data_directory(voter) / "cue.log").read_bytes()
+        paths = sorted((cluster.get_data_directory(voter) / "cues").glob("*.log"))
+        assert paths, f"{voter} has no log segment"
+        content = b"".join(path.read_bytes() for path in paths)
         record.stored_ids[voter] = {match.decode() for match in REQUEST_ID_PATTERN.findall(content)}
 
 

@@ -39,7 +39,7 @@ TEST_F(InitializeClusterTest, CreatesTheRequestedRig) {
   EXPECT_EQ(config.rig.assets.at(1).frame_count, 701);
   for (const NodeConfig& node : config.nodes) {
     EXPECT_TRUE(fs::is_directory(node.data_directory));
-    EXPECT_EQ(read_file(node.data_directory / kLogFileName).value_or(""),
+    EXPECT_EQ(read_file(get_segment_path(node.data_directory, 0)).value_or(""),
               node.role == Role::kVoter ? make_initial_log_file() : "");
   }
 }

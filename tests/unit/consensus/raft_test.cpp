@@ -16,8 +16,8 @@ struct RaftTest : testing::Test {
   std::unique_ptr<Raft> raft;
 
   RaftTest() {
-    disk.bytes = make_initial_log_file();
-    const auto tail = parse_log_file(disk.bytes).value().tail;
+    disk.segments = MemorySegments(make_initial_log_file());
+    const auto tail = load_log(disk.segments).value().tail;
     disk.marker = Marker{tail.offset, tail.hash};
     restart_voter();
   }
@@ -116,10 +116,10 @@ TEST_F(RaftTest, VoteIsDurableAndBelongsToOneIncarnation) {
 }
 
 TEST_F(RaftTest, MarkerRevealsARolledBackDisk) {
-  const auto backup = disk.bytes;
+  const auto backup = disk.segments;
   deliver_entries({1});
   complete_write();
-  disk.bytes = backup;
+  disk.segments = backup;
   restart_voter();
   EXPECT_EQ(store->get_standing(), Standing::kEmpty);
 }

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "storage/write_ahead_log.h"
+#include "support/core_fixtures.h"
 #include "system/file_size_limit.h"
 #include "system/files.h"
 #include "system/notifier.h"
@@ -21,11 +23,36 @@ std::string make_blocks(char filler, std::size_t block_count = 1) {
 class FileDiskTest : public testing::TestWithParam<std::string> {
  protected:
   void open_disk() {
-    disk.emplace(log_path, root.get_path() / "marker", [this] { write_done.notify(); });
+    disk.emplace(
+        data_directory, root.get_path() / "marker", [this] { write_done.notify(); }, segment_bytes);
   }
 
   Disk::WriteState write_blocks(std::size_t block_index, std::string blocks) {
-    disk->start_write(block_index * kDiskBlockBytes, std::move(blocks));
+    disk->start_write({{0, block_index * kDiskBlockBytes}, std::move(blocks)});
+    return wait_for_write();
+  }
+
+  /// Runs a process that appends `record_count` one-block records to segments of two blocks.
+  void append_records(int record_count) {
+    segment_bytes = 2 * kDiskBlockBytes;
+    open_disk();
+    const Rig rig = fixtures::make_rig();
+    NodeContext context{rig, NodeId(0), Incarnation(++process_count)};
+    WriteAheadLog log(context, *disk, std::nullopt);
+    for (int index = 0; index < record_count; ++index) {
+      log.append_operation(fixtures::make_stamped_cue("cue", 10));
+      log.start_write();
+      ASSERT_EQ(wait_for_write(), kSynced);
+      log.finish_write();
+    }
+    disk.reset();
+  }
+
+  [[nodiscard]] StoredLog load_stored_log() const {
+    return load_log(SegmentDirectory(data_directory)).value();
+  }
+
+  Disk::WriteState wait_for_write() {
     EXPECT_TRUE(wait_until_readable(write_done.get_descriptor(), 60s));
     write_done.consume_notifications();
     return disk->get_write_state();
@@ -33,12 +60,15 @@ class FileDiskTest : public testing::TestWithParam<std::string> {
 
   std::string reopen_and_read_data() {
     open_disk();
-    const std::string bytes = disk->read_log();
+    const std::string bytes = disk->read_next_segment(0).value().value_or(Segment()).bytes;
     return bytes.substr(0, bytes.find_last_not_of('\0') + 1);
   }
 
   TemporaryDirectory root{GetParam()};
-  fs::path log_path = root.get_path() / "data" / "cue.log";
+  fs::path data_directory = root.get_path() / "data";
+  fs::path log_path = get_segment_path(data_directory, 0);
+  std::uint64_t segment_bytes = kDefaultSegmentBytes;
+  int process_count = 0;
   Notifier write_done;
   std::optional<FileDisk> disk;
 };
@@ -69,7 +99,7 @@ TEST_P(FileDiskTest, ExtensionNeverOverwritesData) {
 
 TEST_P(FileDiskTest, DestructorFinishesTheWriteInProgress) {
   open_disk();
-  disk->start_write(0, make_blocks('a'));
+  disk->start_write({{}, make_blocks('a')});
   EXPECT_EQ(reopen_and_read_data(), make_blocks('a'));
 }
 
@@ -79,12 +109,12 @@ TEST_P(FileDiskTest, FullDiskFailsOnlyTheWriteThatDoesNotFit) {
   EXPECT_EQ(write_blocks(0, make_blocks('a', 31)), kSynced);
   EXPECT_EQ(write_blocks(31, make_blocks('b')), kSynced);
   ASSERT_EQ(write_blocks(32, make_blocks('c')), kFailed);
-  EXPECT_THAT(disk->get_failure_message(), testing::HasSubstr("cue.log: File too large"));
-  EXPECT_THROW(disk->start_write(0, make_blocks('d')), std::logic_error);
+  EXPECT_THAT(disk->get_failure_message(), testing::HasSubstr("00000000.log: File too large"));
+  EXPECT_THROW(disk->start_write({{}, make_blocks('d')}), std::logic_error);
 }
 
 TEST_P(FileDiskTest, UnusableDirectoryFailsTheFirstWrite) {
-  write_file(log_path.parent_path(), "not a directory");
+  write_file(data_directory, "not a directory");
   EXPECT_EQ(reopen_and_read_data(), "");
   EXPECT_EQ(disk->get_write_state(), kSynced);
   EXPECT_EQ(write_blocks(0, make_blocks('a')), kFailed);
@@ -102,10 +132,43 @@ TEST_P(FileDiskTest, ReserveDoesNotGrowWithRestarts) {
 }
 
 TEST_P(FileDiskTest, ExtensionKeepsAPartialLastBlock) {
-  fs::create_directory(log_path.parent_path());
+  fs::create_directories(log_path.parent_path());
   write_file(log_path, "partial");
   PreallocatedFile(log_path).extend_reserve(FileDisk::kTargetReserveBytes);
   EXPECT_EQ(reopen_and_read_data(), "partial");
+}
+
+TEST_P(FileDiskTest, CompactsASegmentOnlyAfterAWriteToTheNext) {
+  append_records(6);
+  EXPECT_EQ(load_stored_log().compacted_segment_count, 2);
+  const fs::path temporary_path = log_path.string() + ".1.tmp";
+  write_file(temporary_path, "interrupted compaction");
+  append_records(1);
+  EXPECT_EQ(load_stored_log().compacted_segment_count, 3);
+  EXPECT_EQ(load_stored_log().log.get_last_index(), LogIndex(7));
+  EXPECT_LT(fs::file_size(log_path), kDiskBlockBytes);
+  EXPECT_FALSE(fs::exists(temporary_path));
+}
+
+TEST_P(FileDiskTest, FailedCompactionFailsNoWriteAndIsRetriedAfterARestart) {
+  const auto unremovable_path = log_path.parent_path() / "directory.tmp";
+  fs::create_directories(unremovable_path / "child");
+  append_records(5);
+  EXPECT_EQ(load_stored_log().compacted_segment_count, 1);
+  fs::remove_all(unremovable_path);
+  append_records(1);
+  EXPECT_EQ(load_stored_log().compacted_segment_count, 2);
+}
+
+TEST_P(FileDiskTest, SetsAsideTheSegmentsAfterAMissingOne) {
+  append_records(7);
+  const auto expected_bytes = read_file(get_segment_path(data_directory, 2)).value();
+  fs::remove(get_segment_path(data_directory, 1));
+  EXPECT_TRUE(load_stored_log().damaged);
+  append_records(3);
+  EXPECT_FALSE(load_stored_log().damaged);
+  EXPECT_EQ(load_stored_log().log.get_last_index(), LogIndex(5));
+  EXPECT_EQ(read_file(log_path.parent_path() / "00000002.orphaned").value(), expected_bytes);
 }
 
 }  // namespace

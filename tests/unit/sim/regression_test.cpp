@@ -14,7 +14,7 @@ TEST_F(RegressionTest, RigRestartsWithAnUnreleasedCueForASurfaceWithoutPlayers) 
   cluster_->submit_request(get_leader(), cue);
   advance_time(10ms);
   cut_power(nodes_);
-  get_disk(sink_).replace_content("");
+  get_disk(sink_).replace_content({});
   start_nodes(exclude_nodes(nodes_, list_players(kSurface0)));
 
   advance_until([&] { return get_surface_status(kSurface1).on_air.has_value(); }, 3s);
@@ -103,7 +103,7 @@ TEST_F(RegressionTest, EmptySinkFetchesFromPlayersWhileTheVotersCannotHearIt) {
   EXPECT_THAT(send_request(make_cue()), is_acknowledged());
   for (int round = 0; round < 20; ++round) {
     kill_nodes({sink_});
-    get_disk(sink_).replace_content("");
+    get_disk(sink_).replace_content({});
     cluster_->get_network().add_fault({sink_}, voters_, {.loss_percent = 100}, 400ms);
     const auto tick = last_tick_;
     start_nodes({sink_});
@@ -122,7 +122,7 @@ TEST_F(RegressionTest, RebootedSinkDoesNotInheritAnEarlierEraFromAnIsolatedPlaye
   const auto tick = last_tick_;
 
   cut_power({sink_});
-  get_disk(sink_).replace_content("");
+  get_disk(sink_).replace_content({});
   isolate_nodes({survivor, sink_}, 500ms);
   start_nodes({sink_});
   advance_time(1500ms);
@@ -140,7 +140,7 @@ TEST_F(RegressionTest, SecondPowerLossBeforeTheClockLimitIsSyncedRepeatsNoTick) 
   const auto tick = last_tick_;
 
   cut_power(nodes_);
-  get_disk(sink_).replace_content("");
+  get_disk(sink_).replace_content({});
   start_nodes(exclude_nodes(nodes_, {voters_[0]}));
   advance_until([&] { return last_tick_ != tick; }, kRecoveryTimeout);
   EXPECT_GT(last_tick_, tick);

@@ -17,7 +17,7 @@ TEST_P(SinkRestartTest, PresentsWithin250MsAtTheCorrectFrameAboveEveryEarlierEpo
   const auto restart_frame = cluster_->get_show_frame(cluster_->get_time() + 1s);
   kill_nodes({sink_});
   if (!has_quorum) kill_nodes(voters_);
-  if (!has_disk) get_disk(sink_).replace_content("");
+  if (!has_disk) get_disk(sink_).replace_content({});
   advance_time(1s);
 
   start_nodes({sink_});

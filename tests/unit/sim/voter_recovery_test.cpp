@@ -61,7 +61,7 @@ TEST_F(VoterRecoveryTest, EmptyVoterIsReadmittedAndThenCounts) {
   acknowledge_cue();
   const auto voter = list_followers().front();
   kill_nodes({voter});
-  get_disk(voter).replace_content("");
+  get_disk(voter).replace_content({});
   start_nodes({voter});
   EXPECT_EQ(get_status(voter).standing, Standing::kEmpty);
   advance_until([&] { return get_status(voter).standing == Standing::kAdmitted; }, 100ms);
@@ -76,7 +76,7 @@ TEST_F(VoterRecoveryTest, OldOrEmptyVoterFormsNoMajorityWithALaggingOne) {
     const auto leader = get_leader();
     const auto returning = list_followers()[0];
     const auto lagging = list_followers()[1];
-    const auto backup = is_empty ? "" : get_disk(returning).read_log();
+    const auto backup = is_empty ? MemorySegments() : get_disk(returning).read_log();
     isolate_nodes({lagging});
     acknowledge_cue();
 
@@ -114,7 +114,7 @@ TEST_F(VoterRecoveryTest, ColdElectionToleratesOneRolledBackDiskAndAnEmptySink) 
 
   cut_power(nodes_);
   get_disk(followers[0]).replace_content(backup);
-  get_disk(sink_).replace_content("");
+  get_disk(sink_).replace_content({});
   cluster_->get_network().clear_faults();
   start_nodes(exclude_nodes(nodes_, {leader}));
   expect_recovery();
@@ -124,8 +124,8 @@ TEST_F(VoterRecoveryTest, TwoEmptyDisksAfterPowerLossNeedAUnanimousElection) {
   start_cluster();
   acknowledge_cue();
   cut_power(voters_);
-  get_disk(voters_[0]).replace_content("");
-  get_disk(voters_[1]).replace_content("");
+  get_disk(voters_[0]).replace_content({});
+  get_disk(voters_[1]).replace_content({});
   start_nodes(exclude_nodes(voters_, {voters_[4]}));
   expect_no_leader();
   start_nodes(voters_);
@@ -137,7 +137,7 @@ TEST_F(VoterRecoveryTest, VotersThatAllLostTheirDisksCopyTheLogFromTheSink) {
   start_cluster();
   acknowledge_cue();
   cut_power(voters_);
-  for (const auto voter : voters_) get_disk(voter).replace_content("");
+  for (const auto voter : voters_) get_disk(voter).replace_content({});
   simulation_->get_consensus_checker().forget_commits();
   start_nodes(voters_);
   expect_recovery();
@@ -153,7 +153,7 @@ TEST_F(VoterRecoveryTest, ForcedRecoveryReplacesCommittedEntriesButKeepsReleased
 
   isolate_nodes({old_leader});
   kill_nodes({followers[0]});
-  get_disk(followers[0]).replace_content("");
+  get_disk(followers[0]).replace_content({});
   start_nodes(followers);
   expect_no_leader();
   simulation_->get_consensus_checker().forget_commits();

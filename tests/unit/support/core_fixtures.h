@@ -5,6 +5,7 @@
 
 #include "model/devices.h"
 #include "model/node.h"
+#include "storage/memory_segments.h"
 
 namespace cuelock::fixtures {
 
@@ -50,14 +51,17 @@ std::vector<Type> take_messages(NodeContext& context) {
 
 /// A disk whose writes complete when the test says so.
 struct ManualDisk final : Disk {
-  std::string bytes;
+  MemorySegments segments;
+  std::uint64_t segment_bytes = 64 * kDiskBlockBytes;
   std::optional<Marker> marker;
-  std::optional<std::pair<std::uint64_t, std::string>> pending_write;
+  std::optional<LogWrite> pending_write;
 
-  std::string read_log() override { return bytes; }
-  void start_write(std::uint64_t offset, std::string blocks) override {
-    pending_write = {offset, std::move(blocks)};
+  [[nodiscard]] Result<std::optional<Segment>> read_next_segment(
+      SegmentNumber minimum) const override {
+    return segments.read_next_segment(minimum);
   }
+  [[nodiscard]] std::uint64_t get_segment_bytes() const override { return segment_bytes; }
+  void start_write(LogWrite write) override { pending_write = std::move(write); }
   [[nodiscard]] WriteState get_write_state() const override {
     return pending_write ? WriteState::kInProgress : WriteState::kSynced;
   }
@@ -66,9 +70,7 @@ struct ManualDisk final : Disk {
 
   void complete_write() {
     if (!pending_write) return;
-    const auto& [offset, blocks] = *pending_write;
-    bytes.resize(std::max(bytes.size(), offset + blocks.size()));
-    bytes.replace(offset, blocks.size(), blocks);
+    segments.apply_write(*pending_write);
     pending_write.reset();
   }
 };

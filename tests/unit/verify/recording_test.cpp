@@ -9,6 +9,7 @@
 #include "control/json_reader.h"
 #include "runtime/frame_log_writer.h"
 #include "storage/log_format.h"
+#include "storage/memory_segments.h"
 #include "system/files.h"
 #include "system/temporary_directory.h"
 #include "verify/evidence_files.h"
@@ -44,9 +45,9 @@ class RecordedShow : public testing::Test {
     const Log log = SampleShow::make_log(show.operations);
     for (const NodeId voter : config.rig.list_nodes(Role::kVoter)) {
       const std::string initial_bytes = make_initial_log_file();
-      StoredLog stored = parse_log_file(initial_bytes).value();
+      StoredLog stored = load_log(MemorySegments(initial_bytes)).value();
       const LogRecord record{stored.hard_state, log.copy_slice(LogIndex(), log.get_last_index())};
-      write_file(config.get_node(voter).data_directory / kLogFileName,
+      write_file(get_segment_path(config.get_node(voter).data_directory, 0),
                  initial_bytes + encode_log_blocks(record, stored.tail));
     }
     std::unique_ptr<FrameLogWriter> writer;

@@ -1,0 +1,81 @@
+#pragma once
+
+// The storage that a host supplies to a voter or the sink. Only the reads may block, and they are
+// called only from constructors.
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+
+namespace cuelock {
+
+inline constexpr std::size_t kDiskBlockBytes = 4096;
+
+/// The log is a sequence of segment files, numbered from 0.
+using SegmentNumber = std::uint64_t;
+
+/// A byte of a segment.
+struct LogAddress {
+  /// The low bits of the packed form hold `offset`, and the high bits `segment`.
+  static constexpr unsigned kOffsetBitCount = 32;
+
+  SegmentNumber segment = 0;
+  std::uint64_t offset = 0;
+
+  [[nodiscard]] static LogAddress unpack_address(std::uint64_t packed) {
+    return {packed >> kOffsetBitCount, packed % (std::uint64_t{1} << kOffsetBitCount)};
+  }
+  [[nodiscard]] std::uint64_t pack_address() const { return (segment << kOffsetBitCount) + offset; }
+};
+
+struct Segment {
+  SegmentNumber number = 0;
+  /// May end in preallocated zeros.
+  std::string bytes;
+};
+
+class SegmentReader {
+ public:
+  virtual ~SegmentReader() = default;
+
+  /// The existing segment with the lowest number that is at least `minimum`, if any.
+  [[nodiscard]] virtual Result<std::optional<Segment>> read_next_segment(
+      SegmentNumber minimum) const = 0;
+};
+
+struct LogWrite {
+  LogAddress address;
+  /// Whole blocks.
+  std::string blocks;
+  /// Removes every later segment from the log, but only after `blocks` are durable: until then,
+  /// those segments are the evidence of damage. Allowed only in the first write of a process.
+  bool sets_aside_later_segments = false;
+};
+
+/// Three integers in memory-backed storage outside the data directory. A marker survives a restart
+/// of the process, is lost in a reboot, and is never rolled back with the disk.
+using Marker = std::array<std::uint64_t, 3>;
+
+/// The log segments and the marker of a voter or the sink.
+class Disk : public SegmentReader {
+ public:
+  enum class WriteState : std::uint8_t { kSynced, kInProgress, kFailed };
+
+  /// The record that ends at or after this offset seals its segment.
+  [[nodiscard]] virtual std::uint64_t get_segment_bytes() const = 0;
+  /// Writes and syncs in the background; the host polls the node when that ends. Requires the
+  /// state kSynced. Completion also makes every earlier segment durable, and permits the disk to
+  /// compact those segments, so a process never returns to one.
+  virtual void start_write(LogWrite write) = 0;
+  /// The state of the last write; kSynced before the first. kFailed is permanent.
+  [[nodiscard]] virtual WriteState get_write_state() const = 0;
+
+  [[nodiscard]] virtual std::optional<Marker> read_marker() = 0;
+  /// Replaces or removes the marker, atomically with respect to a kill of the process.
+  virtual void write_marker(const std::optional<Marker>& marker) = 0;
+};
+
+}  // namespace cuelock

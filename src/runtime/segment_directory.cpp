@@ -1,0 +1,71 @@
+#include "runtime/segment_directory.h"
+
+#include <fcntl.h>
+
+#include <charconv>
+
+#include "storage/log_format.h"
+#include "system/files.h"
+#include "system/system_call.h"
+
+namespace cuelock {
+
+namespace fs = std::filesystem;
+
+fs::path SegmentDirectory::get_path(SegmentNumber number) const {
+  return get_segment_path(data_directory_, number);
+}
+
+std::set<SegmentNumber> SegmentDirectory::list_segments(SegmentNumber minimum) const {
+  std::set<SegmentNumber> numbers;
+  if (!fs::exists(data_directory_ / kLogDirectoryName)) return numbers;
+  for (const auto& entry : fs::directory_iterator(data_directory_ / kLogDirectoryName)) {
+    const std::string name = entry.path().filename();
+    SegmentNumber number = 0;
+    std::from_chars(name.data(), std::to_address(name.end()), number);
+    if (number >= minimum && entry.path() == get_path(number)) numbers.insert(number);
+  }
+  return numbers;
+}
+
+Result<std::optional<Segment>> SegmentDirectory::read_next_segment(SegmentNumber minimum) const {
+  auto number = minimum;
+  try {
+    if (!fs::exists(get_path(number))) {
+      const auto numbers = list_segments(minimum);
+      if (numbers.empty()) return std::nullopt;
+      number = *numbers.begin();
+    }
+  } catch (const fs::filesystem_error& error) {
+    return make_error("cannot read {}: {}", error.path1().string(), error.code().message());
+  }
+  auto bytes = read_file(get_path(number));
+  if (!bytes) return tl::unexpected(bytes.error());
+  return Segment{number, std::move(*bytes)};
+}
+
+void SegmentDirectory::sync_segment(SegmentNumber number) const {
+  check_system_call(::fdatasync(open_file(get_path(number), O_RDONLY).get()), "fdatasync");
+}
+
+void SegmentDirectory::compact_segment_file(SegmentNumber number) const {
+  const auto path = get_path(number);
+  std::string bytes(fs::file_size(path), '\0');
+  bytes.resize(read_at(open_file(path, O_RDONLY), 0, bytes));
+  if (const auto compacted = compact_segment(bytes)) write_file(path, *compacted);
+}
+
+void SegmentDirectory::set_aside_segments_after(SegmentNumber last_kept) const {
+  for (const auto number : list_segments(last_kept + 1)) {
+    fs::rename(get_path(number), get_path(number).replace_extension(".orphaned"));
+  }
+  sync_parent_directory(get_path(last_kept));
+}
+
+void SegmentDirectory::remove_temporary_files() const {
+  for (const auto& entry : fs::directory_iterator(data_directory_ / kLogDirectoryName)) {
+    if (entry.path().extension() == ".tmp") fs::remove(entry.path());
+  }
+}
+
+}  // namespace cuelock
