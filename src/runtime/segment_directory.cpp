@@ -3,7 +3,9 @@
 #include <fcntl.h>
 
 #include <charconv>
+#include <thread>
 
+#include "base/time.h"
 #include "storage/log_format.h"
 #include "system/files.h"
 #include "system/system_call.h"
@@ -11,6 +13,27 @@
 namespace cuelock {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+constexpr std::size_t kReadStepBytes = 128U << 10U;
+constexpr Duration kReadStepDelay = 2ms;
+
+/// Direct writes leave a segment out of the page cache. Reading it in one request would fill the
+/// device's queue and delay a sync by tens of milliseconds.
+std::string read_file_throttled(const fs::path& path) {
+  const auto file = open_file(path, O_RDONLY);
+  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);  // Disables readahead.
+  std::string bytes(fs::file_size(path), '\0');
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kReadStepBytes) {
+    read_at(file, offset,
+            std::span(bytes).subspan(offset, std::min(kReadStepBytes, bytes.size() - offset)));
+    std::this_thread::sleep_for(kReadStepDelay);
+  }
+  return bytes;
+}
+
+}  // namespace
 
 fs::path SegmentDirectory::get_path(SegmentNumber number) const {
   return get_segment_path(data_directory_, number);
@@ -50,9 +73,8 @@ void SegmentDirectory::sync_segment(SegmentNumber number) const {
 
 void SegmentDirectory::compact_segment_file(SegmentNumber number) const {
   const auto path = get_path(number);
-  std::string bytes(fs::file_size(path), '\0');
-  bytes.resize(read_at(open_file(path, O_RDONLY), 0, bytes));
-  if (const auto compacted = compact_segment(bytes)) write_file(path, *compacted);
+  if (const auto compacted = compact_segment(read_file_throttled(path)))
+    write_file(path, *compacted);
 }
 
 void SegmentDirectory::set_aside_segments_after(SegmentNumber last_kept) const {
