@@ -23,7 +23,7 @@ TEST_F(DataLossTest, ForcedLeaderAdoptsACueThatIsReleasedAfterItsElection) {
   const auto cue_index = get_status(old_leader).last_index;
 
   kill_nodes({old_leader, followers[0]});
-  get_disk(followers[0]).replace_content("");
+  get_disk(followers[0]).replace_content({});
   simulation_->get_consensus_checker().forget_commits();
   start_nodes(followers);
   for (const auto voter : followers) cluster_->get_host(voter).force_recovery();
@@ -54,7 +54,7 @@ TEST_F(LostCueTest, RunningPlayersFollowTheLogAfterEveryDiskIsRestoredFromABacku
   advance_time(100ms);
   const auto backup_record = presented_record_;
   const auto stateful_nodes = exclude_nodes(nodes_, players_);
-  std::map<NodeId, std::string> backups;
+  std::map<NodeId, MemorySegments> backups;
   for (const auto node : stateful_nodes) backups[node] = get_disk(node).read_log();
   ASSERT_THAT(send_request(make_cue()), is_on_time());
   advance_time(100ms);
