@@ -30,6 +30,7 @@ struct ScenarioOutcome {
 Result<ScenarioOutcome> run_scenario(const Scenario& scenario, RehearsalOptions options,
                                      const TerminationSignal& termination) {
   if (!options.keep_directory.empty()) options.keep_directory /= scenario.name;
+  options.recovery = scenario.recovery;
   ProgressDisplay progress(stderr);
   progress.print_text(fmt::format("{}: {}", scenario.name, scenario.description));
   try {
@@ -61,8 +62,7 @@ Result<ExitStatus> run_bench(const BenchOptions& options) {
     return make_error("--bursts times --burst-size is {}; the limit is {}", cue_count,
                       kMaxCueCount);
   }
-  const auto scenarios =
-      select_scenarios(options.scenario_names, options.rehearsal.cluster.voter_count);
+  const auto scenarios = select_scenarios(options.scenario_names, options.rehearsal.cluster);
   if (!scenarios) return tl::unexpected(scenarios.error());
   for (const auto& scenario : *scenarios) {
     const auto directory = options.rehearsal.keep_directory / scenario.name;
@@ -92,9 +92,12 @@ Result<ExitStatus> run_bench(const BenchOptions& options) {
 std::string describe_scenarios() {
   std::string text = "Scenarios:\n";
   for (const auto& scenario : list_scenarios()) {
-    text += fmt::format("  {:<16}{}\n", scenario.name, scenario.description);
+    text += fmt::format("{} {:<21}{}\n", scenario.recovery ? '*' : ' ', scenario.name,
+                        scenario.description);
   }
-  return text + "\nProgress goes to standard error and the figures to standard output.";
+  return text +
+         "\n* Runs only when named.\n"
+         "Progress goes to standard error and the figures to standard output.";
 }
 
 void add_count_option(CLI::App& command, const std::string& name, std::size_t& count,
@@ -112,7 +115,8 @@ void add_bench_command(CLI::App& program) {
       add_command(program, "bench", "Measure and verify benchmark scenarios on real processes",
                   [options] { return run_bench(*options); });
   auto& rehearsal = options->rehearsal;
-  command.add_option("SCENARIO", options->scenario_names, "Scenarios to run (default: all)")
+  command
+      .add_option("SCENARIO", options->scenario_names, "Scenarios to run (default: all without *)")
       ->type_name("");
   add_count_option(command, "--surfaces", rehearsal.cluster.surface_count, "Number of surfaces",
                    kMaxSurfaceCount);
@@ -125,6 +129,12 @@ void add_bench_command(CLI::App& program) {
       .add_option("--bursts", rehearsal.burst_count,
                   "Number of bursts, single cues or trials (default: per scenario)")
       ->check(CLI::Range(std::size_t{1}, kMaxBurstCount));
+  add_count_option(command, "--history-cues", rehearsal.history_cue_count,
+                   "Length of the history in standby_catch_up", kMaxCueCount);
+  command
+      .add_option("--media-bytes", rehearsal.media_bytes,
+                  "Media size in media_recovery, media_refill and large_manifest")
+      ->check(CLI::Range(std::uint64_t{1}, kMaxMediaBytes));
   add_rehearsal_options(command, rehearsal);
   add_json_flag(command, options->json);
   command.footer(describe_scenarios());

@@ -185,6 +185,7 @@ std::string format_node(const NodeConfig& node) {
   if (!node.media_directory.empty()) {
     text += fmt::format("media_directory = {:?}\n", node.media_directory.string());
   }
+  if (!node.verify_media) text += "verify_media = false\n";
   return text;
 }
 

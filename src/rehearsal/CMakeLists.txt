@@ -1,1 +1,1 @@
-cuelock_add_component(rehearsal DEPENDS cuelock_client cuelock_runtime cuelock_verify)
+cuelock_add_component(rehearsal DEPENDS cuelock_client cuelock_daemon cuelock_verify)

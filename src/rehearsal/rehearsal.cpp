@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "rehearsal/errors.h"
+#include "rehearsal/media_arrangement.h"
 #include "runtime/scheduling.h"
 #include "system/clock.h"
 #include "system/temporary_directory.h"
@@ -39,6 +40,34 @@ std::filesystem::path get_temporary_parent() {
   return std::getenv("TMPDIR") != nullptr ? std::filesystem::temp_directory_path() : "/var/tmp";
 }
 
+/// Deletes the media of a cluster on destruction.
+class MediaGuard {
+ public:
+  explicit MediaGuard(ClusterConfig config) : config_(std::move(config)) {}
+  MediaGuard(const MediaGuard&) = delete;
+  MediaGuard& operator=(const MediaGuard&) = delete;
+  ~MediaGuard() { remove_media(config_); }
+
+ private:
+  ClusterConfig config_;
+};
+
+Result<ClusterConfig> create_cluster(const std::filesystem::path& directory,
+                                     const RehearsalOptions& options,
+                                     std::optional<MediaGuard>& media_guard) {
+  if (!options.recovery) return initialize_cluster(directory, options.cluster);
+  const auto [default_bytes, sparse] = *options.recovery;
+  const auto media_bytes = default_bytes == 0 ? 0 : options.media_bytes.value_or(default_bytes);
+  auto init_options = options.cluster;
+  init_options.media_bytes = sparse ? 0 : media_bytes;
+  auto config = initialize_cluster(directory, init_options);
+  if (!config) return config;
+  media_guard.emplace(*config);
+  if (sparse) write_sparse_media(*config, media_bytes);
+  select_verifying_player(*config, std::nullopt);
+  return load_cluster_config(config->directory);
+}
+
 }  // namespace
 
 Rehearsal::Rehearsal(ClusterConfig config, RehearsalOptions options,
@@ -67,7 +96,7 @@ void Rehearsal::start_show() {
   leader_cpu_ = sink_cpu_ = {};
 }
 
-RehearsalResult Rehearsal::finish_show() {
+RehearsalResult Rehearsal::finish_show(const TickObserver& tick_observer) {
   ShowFrame last_cue_frame;
   for (const auto& attempt : wait_for_replies()) {
     last_cue_frame =
@@ -91,6 +120,7 @@ RehearsalResult Rehearsal::finish_show() {
     auto& summary = ticks[tick.tick] = summarize_tick(tick, get_rig());
     summary.nominal_start -= sink_offset;
     evidence_.observe_tick(tick.presented_at - sink_offset, tick.records);
+    if (tick_observer) tick_observer(tick, summary);
   };
   const auto report =
       unwrap_result(verify_recording(cluster_.get_config(), {.observe_tick = observe_tick}));
@@ -116,6 +146,16 @@ TimeInterval Rehearsal::start_submissions(std::vector<Submission> submissions) {
   const auto last_offset = submissions.back().offset;
   const auto start = load_generator_.start_load(std::move(submissions));
   return {.start = start + first_offset, .end = start + last_offset};
+}
+
+std::size_t Rehearsal::run_unrecorded_load(const LoadPattern& pattern) {
+  const auto attempt_count = wait_for_replies().size();
+  const auto initial_count = load_generator_.count_acknowledgements();
+  start_load(pattern);
+  wait_for_replies();
+  history_.attempts.resize(attempt_count);
+  history_.complete = false;
+  return load_generator_.count_acknowledgements() - initial_count;
 }
 
 const std::vector<ClientAttempt>& Rehearsal::wait_for_replies() {
@@ -163,6 +203,25 @@ ClusterStatus Rehearsal::wait_until_healthy() {
   }
   leader_ = status->leader.value();
   return *status;
+}
+
+ClusterStatus Rehearsal::fetch_sink_status() const {
+  return unwrap_result(client_.get_node_status(get_rig().get_sink()));
+}
+
+MediaStatus Rehearsal::fetch_media_status(NodeId player) const {
+  const auto players = fetch_sink_status().players;
+  const auto found = std::ranges::find(players, player, &PlayerMedia::player);
+  return found == players.end() ? MediaStatus() : found->status;
+}
+
+std::vector<NodeId> Rehearsal::fetch_standbys() {
+  auto status = fetch_sink_status();
+  if (count_standbys(status) < status.surfaces.size()) status = wait_until_healthy();
+  std::vector<NodeId> standbys(status.surfaces.size());
+  std::ranges::transform(status.surfaces, standbys.begin(),
+                         [](const auto& surface) { return surface.standby.value(); });
+  return standbys;
 }
 
 void Rehearsal::kill_node_at(NodeId node, LocalTime time) {
@@ -246,7 +305,8 @@ Result<RehearsalResult> run_rehearsal(const RehearsalOptions& options,
     progress.print_event(fmt::format("The cluster directory is kept: {}", directory.string()));
   };
   progress.reset_timer();
-  const auto config = initialize_cluster(directory, options.cluster);
+  std::optional<MediaGuard> media_guard;
+  const auto config = create_cluster(directory, options, media_guard);
   if (!config) return tl::unexpected(config.error());
   const auto& rig = config->rig;
   progress.print_event(

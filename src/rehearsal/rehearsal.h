@@ -17,12 +17,24 @@
 
 namespace cuelock {
 
+/// The cluster of a recovery scenario. Its players start without a verification pass, and its media
+/// is deleted even if the cluster directory is kept.
+struct RecoverySetup {
+  /// 0 selects the smallest sample media, whatever RehearsalOptions::media_bytes is.
+  std::uint64_t default_media_bytes = 0;
+  bool sparse_media = false;
+};
+
 struct RehearsalOptions {
   InitOptions cluster;
   std::size_t console_count = 6;
   /// Overrides each scenario's number of bursts or trials.
   std::optional<std::size_t> burst_count;
   std::size_t burst_size = 200;
+  std::size_t history_cue_count = 8000;
+  std::optional<RecoverySetup> recovery;
+  /// Overrides RecoverySetup::default_media_bytes.
+  std::optional<std::uint64_t> media_bytes;
   std::uint64_t seed = std::random_device()();
   /// Runs each node in a time namespace with its own offset of the monotonic clock.
   bool clock_offsets = false;
@@ -38,6 +50,8 @@ struct RehearsalOptions {
 /// or if a node has exited by itself.
 class Rehearsal {
  public:
+  using TickObserver = std::function<void(const ClosedTick&, const TickSummary&)>;
+
   Rehearsal(ClusterConfig config, RehearsalOptions options, const TerminationSignal& termination,
             ProgressDisplay& progress);
   /// Stops the nodes and removes their markers.
@@ -46,12 +60,15 @@ class Rehearsal {
   /// Starts the nodes, opens the consoles' connections and sends unmeasured warm-up cues.
   void start_show();
   /// Waits for every reply, stops the nodes, writes the history and verifies the recording.
-  [[nodiscard]] RehearsalResult finish_show();
+  [[nodiscard]] RehearsalResult finish_show(const TickObserver& tick_observer = {});
 
   /// Returns at once, with the intended send times of the first and the last submission.
   TimeInterval start_load(const LoadPattern& pattern);
   /// The same for submissions in ascending order of offset.
   TimeInterval start_submissions(std::vector<Submission> submissions);
+  /// Sends `pattern` and returns the number of acknowledged cues. The attempts are discarded, so
+  /// the statistics omit these cues, and the verifier checks their execution but not their replies.
+  [[nodiscard]] std::size_t run_unrecorded_load(const LoadPattern& pattern);
   /// Returns every attempt so far.
   const std::vector<ClientAttempt>& wait_for_replies();
   /// Sends `cue`, calls `wait_for_replies` and returns the acknowledged frame.
@@ -66,6 +83,14 @@ class Rehearsal {
   /// Waits until every voter is healthy and every surface has a standby.
   /// In the result, the leader and term are a voter's and the frame and surfaces the sink's.
   ClusterStatus wait_until_healthy();
+  [[nodiscard]] ClusterStatus fetch_sink_status() const;
+  /// The last report of `player` to the sink, or a default value if there is no recent one.
+  [[nodiscard]] MediaStatus fetch_media_status(NodeId player) const;
+  /// Indexed by SurfaceId. Calls `wait_until_healthy` if a surface has no standby.
+  [[nodiscard]] std::vector<NodeId> fetch_standbys();
+  [[nodiscard]] NodeId draw_standby() {
+    return fetch_standbys().at(workload_.draw_surface().value);
+  }
   /// Sends SIGKILL at `time`, even if the nodes keep every core busy.
   void kill_node_at(NodeId node, LocalTime time);
   /// Kills `player` and waits until no status or tick can still show one of its records.

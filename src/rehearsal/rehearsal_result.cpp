@@ -15,10 +15,6 @@ double get_on_time_percent(const CueStatistics& cues) {
   return static_cast<double>(basis_points) / 100;
 }
 
-Figure make_decimal_figure(std::string_view key, double value, int decimal_count) {
-  return {.key = key, .value = fmt::format("{:.{}f}", value, decimal_count)};
-}
-
 std::string format_headline_figures(const RehearsalResult& result) {
   const auto& cues = result.cues;
   const auto& latency = cues.acknowledgement_latency;
@@ -50,6 +46,20 @@ Figure make_figure(std::string_view key, std::int64_t count) {
 
 Figure make_figure(std::string_view key, Duration duration) {
   return make_decimal_figure(key, Milliseconds(duration).count(), 1);
+}
+
+Figure make_decimal_figure(std::string_view key, double value, int decimal_count) {
+  return {.key = key, .value = fmt::format("{:.{}f}", value, decimal_count)};
+}
+
+void add_takeover_figures(RehearsalResult& result) {
+  // The report's maximum omits a takeover that was so slow that the surface became dark.
+  auto max_blank_ticks = result.report.ticks.max_takeover_blank_ticks;
+  for (const auto& takeover : result.report.ticks.takeovers) {
+    max_blank_ticks = std::max(max_blank_ticks, takeover.blank_tick_count);
+  }
+  result.scenario_figures.push_back(make_figure("takeovers", result.report.ticks.takeover_count));
+  result.scenario_figures.push_back(make_figure("max_blank_ticks", max_blank_ticks));
 }
 
 std::vector<Figure> list_figures(const RehearsalResult& result) {

@@ -39,6 +39,9 @@ struct RehearsalResult {
 [[nodiscard]] Figure make_figure(std::string_view key, std::int64_t count);
 /// In milliseconds.
 [[nodiscard]] Figure make_figure(std::string_view key, Duration duration);
+[[nodiscard]] Figure make_decimal_figure(std::string_view key, double value, int decimal_count);
+/// Appends `takeovers` and `max_blank_ticks` to the scenario's figures.
+void add_takeover_figures(RehearsalResult& result);
 /// The keys and their order are a stable interface: runs of different versions are compared by
 /// them.
 [[nodiscard]] std::vector<Figure> list_figures(const RehearsalResult& result);

@@ -25,7 +25,14 @@ std::optional<Duration> read_process_cpu_time(pid_t pid) {
   return (time.tv_sec * 1s) + (time.tv_nsec * 1ns);
 }
 
-/// The integer after the last occurrence of `key`.
+std::int64_t read_status_field(const LocalCluster& cluster, NodeId node, std::string_view key) {
+  std::ostringstream status;
+  status << std::ifstream(fmt::format("/proc/{}/status", cluster.get_pid(node).value())).rdbuf();
+  return unwrap_result(parse_last_field(status.view(), key));
+}
+
+}  // namespace
+
 Result<std::int64_t> parse_last_field(std::string_view text, std::string_view key) {
   const auto key_offset = text.rfind(key);
   std::int64_t value = 0;
@@ -35,8 +42,6 @@ Result<std::int64_t> parse_last_field(std::string_view text, std::string_view ke
   }
   return value;
 }
-
-}  // namespace
 
 Result<ExitUsage> parse_exit_usage(std::string_view log) {
   ExitUsage usage;
@@ -66,12 +71,16 @@ double read_player_cpu_share(const LocalCluster& cluster) {
 std::int64_t read_player_peak_rss_kb(const LocalCluster& cluster) {
   std::int64_t peak_rss_kb = 0;
   for (const auto player : cluster.get_config().rig.list_nodes(Role::kPlayer)) {
-    std::ostringstream status;
-    status
-        << std::ifstream(fmt::format("/proc/{}/status", cluster.get_pid(player).value())).rdbuf();
-    peak_rss_kb = std::max(peak_rss_kb, unwrap_result(parse_last_field(status.view(), "VmHWM:")));
+    peak_rss_kb = std::max(peak_rss_kb, read_status_field(cluster, player, "VmHWM:"));
   }
   return peak_rss_kb;
+}
+
+std::int64_t read_mean_voter_rss_kb(const LocalCluster& cluster) {
+  const auto voters = cluster.get_config().rig.list_nodes(Role::kVoter);
+  std::int64_t total_kb = 0;
+  for (const auto voter : voters) total_kb += read_status_field(cluster, voter, "VmRSS:");
+  return total_kb / std::ssize(voters);
 }
 
 void CpuMeter::sample_process(std::optional<pid_t> pid) {

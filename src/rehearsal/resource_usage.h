@@ -18,6 +18,8 @@ struct ExitUsage {
   Duration uptime{};
 };
 
+/// The integer after the last occurrence of `key`.
+[[nodiscard]] Result<std::int64_t> parse_last_field(std::string_view text, std::string_view key);
 /// Parses the last usage line in `log`.
 [[nodiscard]] Result<ExitUsage> parse_exit_usage(std::string_view log);
 
@@ -27,6 +29,8 @@ struct ExitUsage {
 /// The maximum over the players, which must be running. It comes from /proc, because the value of
 /// getrusage(2) includes the parent's memory at the time of the fork.
 [[nodiscard]] std::int64_t read_player_peak_rss_kb(const LocalCluster& cluster);
+/// The current value. Every voter must be running.
+[[nodiscard]] std::int64_t read_mean_voter_rss_kb(const LocalCluster& cluster);
 
 /// Measures the CPU share of a role, such as the leader, whose process can change.
 class CpuMeter {

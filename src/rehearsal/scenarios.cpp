@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "rehearsal/recovery_scenarios.h"
+
 namespace cuelock {
 namespace {
 
@@ -13,6 +15,7 @@ constexpr Duration kBurstInterval = 250ms;
 constexpr Duration kStreamInterval = 5ms;
 /// A kill this soon after a burst is sent finds its cues between arrival and acknowledgement.
 constexpr Duration kMaxKillDelayInBurst = 5ms;
+constexpr std::uint64_t kGigabyte = 1000 * kMegabyte;
 
 std::size_t get_burst_count(const Rehearsal& rehearsal, std::size_t default_count) {
   return rehearsal.get_options().burst_count.value_or(default_count);
@@ -98,13 +101,7 @@ RehearsalResult run_primary_kill(Rehearsal& rehearsal) {
     run_primary_kill_trial(rehearsal);
   }
   auto result = rehearsal.finish_show();
-  // The report's maximum omits a takeover that was so slow that the surface became dark.
-  auto max_blank_ticks = result.report.ticks.max_takeover_blank_ticks;
-  for (const auto& takeover : result.report.ticks.takeovers) {
-    max_blank_ticks = std::max(max_blank_ticks, takeover.blank_tick_count);
-  }
-  result.scenario_figures = {make_figure("takeovers", result.report.ticks.takeover_count),
-                             make_figure("max_blank_ticks", max_blank_ticks)};
+  add_takeover_figures(result);
   return result;
 }
 
@@ -117,6 +114,32 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"leader_kill", "SIGKILL to the leader, in a cue stream and in a burst", run_leader_kill, true,
      3},
     {"primary_kill", "SIGKILL to an on-air player in a cue stream", run_primary_kill, true},
+    {.name = "standby_catch_up",
+     .description = "An empty standby restarts after a long history",
+     .run_script = run_standby_catch_up,
+     .recovery = RecoverySetup{}},
+    {.name = "standby_restart_all",
+     .description = "All standbys restart at once",
+     .run_script = run_standby_restart_all,
+     .recovery = RecoverySetup{}},
+    {.name = "heartbeat_flood",
+     .description = "One player sends 6,000 heartbeats per second",
+     .run_script = run_heartbeat_flood,
+     .recovery = RecoverySetup{}},
+    {.name = "media_recovery",
+     .description = "A restarted standby verifies and repairs its media (40 GB)",
+     .run_script = run_media_recovery,
+     .injects_faults = true,
+     .min_surface_count = 2,
+     .recovery = RecoverySetup{.default_media_bytes = 40 * kGigabyte}},
+    {.name = "media_refill",
+     .description = "A standby restarts with an empty media directory (4 GB)",
+     .run_script = run_media_refill,
+     .recovery = RecoverySetup{.default_media_bytes = 4 * kGigabyte}},
+    {.name = "large_manifest",
+     .description = "A standby restarts with a manifest of sparse files (1 TB)",
+     .run_script = run_large_manifest,
+     .recovery = RecoverySetup{.default_media_bytes = 1000 * kGigabyte, .sparse_media = true}},
 });
 
 }  // namespace
@@ -126,9 +149,12 @@ std::span<const Scenario> list_scenarios() {
 }
 
 Result<std::vector<Scenario>> select_scenarios(const std::vector<std::string>& names,
-                                               std::size_t voter_count) {
+                                               const InitOptions& cluster) {
   std::vector<Scenario> scenarios;
-  if (names.empty()) scenarios.assign(kScenarios.begin(), kScenarios.end());
+  if (names.empty()) {
+    std::ranges::copy_if(kScenarios, std::back_inserter(scenarios),
+                         [](const Scenario& scenario) { return !scenario.recovery; });
+  }
   for (const auto& name : names) {
     const auto* scenario = std::ranges::find(kScenarios, name, &Scenario::name);
     if (scenario == kScenarios.end()) {
@@ -138,9 +164,13 @@ Result<std::vector<Scenario>> select_scenarios(const std::vector<std::string>& n
     scenarios.push_back(*scenario);
   }
   for (const auto& scenario : scenarios) {
-    if (voter_count < scenario.min_voter_count) {
-      return make_error("--voters is {}; scenario {} needs at least {}", voter_count, scenario.name,
-                        scenario.min_voter_count);
+    if (cluster.surface_count < scenario.min_surface_count) {
+      return make_error("--surfaces is {}; scenario {} needs at least {}", cluster.surface_count,
+                        scenario.name, scenario.min_surface_count);
+    }
+    if (cluster.voter_count < scenario.min_voter_count) {
+      return make_error("--voters is {}; scenario {} needs at least {}", cluster.voter_count,
+                        scenario.name, scenario.min_voter_count);
     }
   }
   return scenarios;
