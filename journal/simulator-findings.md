@@ -76,3 +76,9 @@ opened. With `O_DIRECT` this needs a volatile disk cache, so only the simulated 
   to mean that they needed no entries.
 - **A marked sink used the 2 s cold warm-up** (seed 898), because one voter remembered an era that
   was never presented. A marker now always selects the short warm-up.
+- **Entries were acknowledged unsynced** (seed 2054120). The fix for the vote was too narrow: the
+  entries of a cached record have the same problem. Nothing read without a marker now counts as
+  durable before the first sync.
+- **Two processes shared an epoch** (seed 2045541). The sink ran past the voters' clock limit while
+  they were down, then lost power and disk, and its successor restarted at that limit. No node can
+  know the true time then, so a sink without any state now starts a new era an hour later.

@@ -32,3 +32,10 @@ The rejected options were not built.
   snapshot intervals down to one entry.
 - A `Reschedule` in the tail looked like one that had moved final cues, which would have caused a
   rebuild on every release. It was caught on paper.
+- The price of per-surface snapshots was underestimated. 13 of 72,670 seeds blanked a surface because
+  a sink restored from a player could never again serve a restarted one. The sink now backfills its
+  log from the voters. One case remains that the full log on every player used to cover: the sink has
+  lost its disk, no voter is reachable, and a player restarts without a partner. Covering it would
+  need every player to evaluate every surface. The simulator's blank-tick check is therefore *weaker*
+  in exactly that case: a player is exempt while the sink lacks the entries that it asks for. A new
+  check requires the backfill to finish once the faults end.

@@ -24,6 +24,7 @@ void TimingChecker::schedule_readiness_check() {
 }
 
 void TimingChecker::check_readiness() const {
+  if (sink_lacks_prefix_) throw Violation("the sink lacks old entries without a recent fault");
   for (NodeId node; node <= rig_.get_sink(); ++node) {
     const auto status = cluster_.get_host(node).get_status();
     if (!status.ready || status.redundant != (rig_.voter_count > 1)) {
@@ -36,6 +37,7 @@ void TimingChecker::check_readiness() const {
 GlobalTime TimingChecker::get_player_fault_end(NodeId player) const {
   auto& host = cluster_.get_host(player);
   return std::max({host.get_process_fault_end(), host.get_media().get_fault_end(),
+                   unserved_times_[player.value],
                    cluster_.get_network().get_fault_end(player, rig_.get_sink())});
 }
 
@@ -57,7 +59,15 @@ void TimingChecker::observe_tick(const ClosedTick& tick) {
   }
 }
 
+void TimingChecker::observe_event(NodeId node, std::string_view name) {
+  if (node != rig_.get_sink()) return;
+  if (name == "snapshot_installed") sink_lacks_prefix_ = true;
+  if (name == "log_backfilled") sink_lacks_prefix_ = false;
+}
+
 void TimingChecker::observe_sink_start(bool has_marker) {
+  sink_snapshot_position_ = {};
+  sink_lacks_prefix_ = false;
   if (!has_marker) return;
   const auto start = cluster_.get_time();
   // The sink needs one player that has the time and the log from before the restart.
@@ -74,8 +84,16 @@ void TimingChecker::observe_sink_start(bool has_marker) {
   });
 }
 
-void TimingChecker::observe_message(NodeId sender, NodeId /*destination*/, const Message& message,
+void TimingChecker::observe_message(NodeId sender, NodeId destination, const Message& message,
                                     std::optional<GlobalTime> /*arrival*/) {
+  if (destination == rig_.get_sink()) {
+    if (const auto* snapshot = std::get_if<Snapshot>(&message))
+      sink_snapshot_position_ = std::max(sink_snapshot_position_, snapshot->position);
+    const auto* fetch = std::get_if<FetchRequest>(&message);
+    if (fetch != nullptr && sink_lacks_prefix_ &&
+        fetch->positions.front() < sink_snapshot_position_)
+      unserved_times_[sender.value] = cluster_.get_time();
+  }
   const auto* request = std::get_if<AppendRequest>(&message);
   if (request == nullptr || request->term < leader_term_) return;
   if (std::exchange(leader_term_, request->term) != request->term) append_times_.clear();

@@ -23,6 +23,7 @@ class TimingChecker final : public Observer {
   void observe_sink_start(bool has_marker) override;
   void observe_message(NodeId sender, NodeId destination, const Message& message,
                        std::optional<GlobalTime> arrival) override;
+  void observe_event(NodeId node, std::string_view name) override;
   void observe_request(const Attempt& attempt) override;
   void observe_reply(const Attempt& attempt) override;
   void observe_tick(const ClosedTick& tick) override;
@@ -42,6 +43,11 @@ class TimingChecker final : public Observer {
   const Rig& rig_;
   GlobalTime last_tick_time_;
   GlobalTime last_presentation_time_;
+  /// The highest snapshot sent to the running sink, and whether its log now starts at one.
+  LogPosition sink_snapshot_position_;
+  bool sink_lacks_prefix_ = false;
+  /// When each player last asked the sink for entries that the sink lacked for that reason.
+  std::vector<GlobalTime> unserved_times_ = std::vector<GlobalTime>(rig_.get_node_count());
   Term leader_term_;
   /// When the leader of `leader_term_` first sent each uncommitted slice, by its last index.
   std::map<LogIndex, GlobalTime> append_times_;

@@ -7,12 +7,17 @@ constexpr Duration kProbeInterval = 20ms;
 /// How long to collect replies after the first. A marker already rules out a step back.
 constexpr Duration kMarkedCollectionTime = 5ms;
 constexpr Duration kCollectionTime = 100ms;
+/// How long a sink that then lost its state may have presented without any voter's knowledge.
+constexpr Duration kLostStateMargin = 1h;
 
 }  // namespace
 
 ReferenceClock::ReferenceClock(NodeContext& context, ClockBound stored_bound,
                                std::optional<ShowTime> marked_time)
-    : context_(context), bound_(stored_bound), marked_time_(marked_time) {}
+    : context_(context),
+      bound_(stored_bound),
+      marked_time_(marked_time),
+      has_lost_state_(!marked_time && stored_bound.limit == ShowTime()) {}
 
 void ReferenceClock::answer_probe(const Origin& origin, const ClockProbe& probe) {
   if (!running_) return;
@@ -64,6 +69,8 @@ std::optional<ShowTime> ReferenceClock::choose_start_time() {
   if (!marked_time_ && answered_voters_.count() <= context_.rig.voter_count / 2) {
     return std::nullopt;
   }
+  if (!best_sample_ && has_lost_state_ && bound_.limit > ShowTime())
+    return bound_.limit + kLostStateMargin;
   return std::max(
       marked_time_.value_or(ShowTime()),
       best_sample_ ? ClockEstimator(*best_sample_).to_show_time(context_.now) : bound_.limit);

@@ -39,6 +39,8 @@ void FeedFollower::receive_update(NodeId source, const FeedUpdate& update, LogPo
     snapshots_.install_snapshot(std::nullopt);
   }
   fetcher_.observe_update(source, update, log_.get_last_position() != previous_last);
+  if (backfill_) backfill_->receive_update(source, update);
+  if (log_.get_base() == LogPosition()) backfill_.reset();
 }
 
 void FeedFollower::receive_snapshot(const Snapshot& snapshot) {
@@ -46,6 +48,12 @@ void FeedFollower::receive_snapshot(const Snapshot& snapshot) {
   context_.record_event("snapshot_installed");
   log_ = Log(snapshot.position);
   snapshots_.install_snapshot(snapshot);
+  if (context_.id == context_.rig.get_sink()) backfill_.emplace(context_, log_);
+}
+
+void FeedFollower::poll(LogPosition release) {
+  fetcher_.poll(release, !log_.contains(release));
+  if (backfill_) backfill_->poll();
 }
 
 void FeedFollower::compact_log(LogPosition release) {

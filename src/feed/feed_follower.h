@@ -1,5 +1,6 @@
 #pragma once
 
+#include "feed/backfill.h"
 #include "feed/feed_server.h"
 #include "feed/fetcher.h"
 
@@ -14,6 +15,8 @@ class FeedFollower {
   void receive_update(NodeId source, const FeedUpdate& update, LogPosition release);
 
   void receive_snapshot(const Snapshot& snapshot);
+  /// Fetches what the log lacks, including `release`.
+  void poll(LogPosition release);
   /// Advances the snapshot towards `release`. A player also discards old entries.
   void compact_log(LogPosition release);
 
@@ -32,6 +35,8 @@ class FeedFollower {
   SnapshotBuilder snapshots_;
   Fetcher fetcher_;
   FeedServer server_;
+  /// Set on a sink whose log starts at a snapshot.
+  std::optional<Backfill> backfill_;
 };
 
 }  // namespace cuelock

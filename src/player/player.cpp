@@ -75,7 +75,7 @@ void Player::adopt_release(LogPosition release) {
 void Player::poll() {
   clock_.poll();
   timeline_.follow_log(release_.index);
-  feed_.get_fetcher().poll(release_);
+  feed_.poll(release_);
 
   auto frame = clock_.get_frame_at(context_.now).value_or(ShowFrame()) + 1;
   // A small correction of the clock across a frame boundary does not render a frame twice.

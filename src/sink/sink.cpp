@@ -92,7 +92,7 @@ void Sink::handle_report(const Origin& origin, const PlayerReport& report) {
 void Sink::poll() {
   const bool was_running = clock_.is_running();
   clock_.poll();
-  feed_.get_fetcher().poll(store_.get_release(), !log_.contains(store_.get_release()));
+  feed_.poll(store_.get_release());
   follow_log();
   if (clock_.is_running()) {
     if (!was_running) start_ticks();

@@ -17,8 +17,7 @@ WriteAheadLog::WriteAheadLog(NodeContext& context, Disk& disk, std::optional<Mar
   log_ = std::move(stored->log);
   hard_state_ = stored->hard_state;
   durable_ = {hard_state_, log_.get_last_index(), stored->tail};
-  // An unmarked record may have been read from a cache, so its vote is synced again before use.
-  if (!marked || marked->tail != stored->tail) durable_.hard_state.voted_for = {};
+  if (!marked || marked->tail != stored->tail) before_first_sync_ = {.tail = stored->tail};
   if (stored->damaged) {
     context_.record_event("log_file_damaged");
     hard_state_.complete = false;
@@ -51,13 +50,14 @@ bool WriteAheadLog::finish_write() {
   if (!in_progress_ || disk_.get_write_state() != Disk::WriteState::kSynced) return false;
   durable_ = *in_progress_;
   in_progress_.reset();
+  before_first_sync_.reset();
   last_sync_duration_ = context_.now - write_start_;
   return true;
 }
 
 bool WriteAheadLog::is_write_due() const {
-  return !in_progress_ &&
-         (durable_.last_index != log_.get_last_index() || durable_.hard_state != hard_state_);
+  return !in_progress_ && (before_first_sync_ || durable_.last_index != log_.get_last_index() ||
+                           durable_.hard_state != hard_state_);
 }
 
 void WriteAheadLog::start_write() {

@@ -32,7 +32,9 @@ class WriteAheadLog {
   [[nodiscard]] const Log& get_log() const { return log_; }
   [[nodiscard]] HardState& get_hard_state() { return hard_state_; }
   [[nodiscard]] const HardState& get_hard_state() const { return hard_state_; }
-  [[nodiscard]] const Checkpoint& get_durable() const { return durable_; }
+  [[nodiscard]] const Checkpoint& get_durable() const {
+    return before_first_sync_ ? *before_first_sync_ : durable_;
+  }
   /// The duration of the last write, or the age of the current one if that is longer.
   [[nodiscard]] Duration get_sync_duration() const;
 
@@ -54,6 +56,8 @@ class WriteAheadLog {
   Log log_;
   HardState hard_state_;
   Checkpoint durable_;
+  /// Unmarked records may have been read from a cache, so nothing counts as durable until a sync.
+  std::optional<Checkpoint> before_first_sync_;
   std::optional<Checkpoint> in_progress_;
   LocalTime write_start_;
   Duration last_sync_duration_{};

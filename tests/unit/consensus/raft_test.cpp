@@ -124,6 +124,18 @@ TEST_F(RaftTest, MarkerRevealsARolledBackDisk) {
   EXPECT_EQ(store->get_standing(), Standing::kEmpty);
 }
 
+TEST_F(RaftTest, UnmarkedEntriesAreDurableOnlyAfterAnotherSync) {
+  deliver_entries({1});
+  complete_write();
+  disk.write_marker(std::nullopt);
+  restart_voter();
+  context.outbox.clear();
+  deliver_entries({1});
+  EXPECT_EQ(take_messages<AppendReply>(context).at(0).durable_index, LogIndex(0));
+  complete_write();
+  EXPECT_EQ(take_messages<AppendReply>(context).at(0).durable_index, LogIndex(1));
+}
+
 TEST_F(RaftTest, LeaderWithoutRepliesStepsDown) {
   win_election();
   context.now += 1s;

@@ -112,6 +112,18 @@ TEST_F(RegressionTest, EmptySinkFetchesFromPlayersWhileTheVotersCannotHearIt) {
   }
 }
 
+TEST_F(RegressionTest, ErasedSinkRepeatsNoTickThatItPresentedWithoutVoters) {
+  start_cluster();
+  kill_nodes(voters_);
+  advance_time(30s);
+  const auto tick = last_tick_;
+  cut_power(nodes_);
+  get_disk(sink_).replace_content({});
+  start_nodes(nodes_);
+  advance_until([&] { return last_tick_ != tick; }, kRecoveryTimeout);
+  EXPECT_GT(last_tick_, tick);
+}
+
 TEST_F(RegressionTest, RebootedSinkDoesNotInheritAnEarlierEraFromAnIsolatedPlayer) {
   start_cluster();
   const auto survivor = players_.front();

@@ -56,6 +56,15 @@ TEST_F(SnapshotTest, EmptySinkResumesFromAPlayerWhenNoVoterRuns) {
   advance_time(5s);
   EXPECT_EQ(blank_count_, 0);
   EXPECT_EQ(presented_record_.cue_sequence, 51);
+
+  // One voter is enough for the sink to become a source for every surface again.
+  start_nodes({voters_[0]});
+  advance_time(250ms);
+  kill_nodes({voters_[0]});
+  kill_nodes(players_);
+  start_nodes(players_);
+  advance_time(250ms);
+  EXPECT_TRUE(get_surface_status(kSurface0).standby.has_value());
 }
 
 }  // namespace
