@@ -14,7 +14,7 @@ inline void ignore_progress(std::string_view /*step*/, double /*fraction*/) {}
 /// A cluster with four players, and a source directory.
 class StagingFixture : public testing::Test {
  protected:
-  ~StagingFixture() override { std::filesystem::remove(config.get_budget_path()); }
+  void TearDown() override { std::filesystem::remove(config.get_budget_path()); }
 
   /// Adds a file of 50 frames at 25 fps to the source directory, and returns its content.
   std::string add_source(const std::string& file, std::size_t size) {
