@@ -81,7 +81,7 @@ void Cluster::send_message(Host& sender, const OutgoingMessage& outgoing) {
 }
 
 const Attempt& Cluster::submit_request(NodeId voter, Request request) {
-  CUELOCK_INVARIANT(validate_request(request, rig_).has_value());
+  CUELOCK_INVARIANT(validate_request(request, merge_media_versions(rig_)).has_value());
   const AttemptId id(attempts_.size());
   const auto& attempt = attempts_.emplace_back(Attempt{id, voter, request, get_time()});
   get_host(voter).enqueue_request(id, std::move(request));

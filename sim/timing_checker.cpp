@@ -149,6 +149,7 @@ void TimingChecker::observe_reply(const Attempt& attempt) {
 
 void TimingChecker::check_punctuality(const Attempt& attempt) const {
   const auto& reply = *attempt.reply;
+  if (reply.reason == RefusalReason::kUnknownAsset) return;  // The verifier checks this refusal.
   const auto due_frame =
       std::max(reply.requested_frame,
                cluster_.get_show_frame(attempt.sent_at + kTransitAllowance) + rig_.lead_frames);

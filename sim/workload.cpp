@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::int64_t kConsoleCount = 6;
 constexpr std::int64_t kMaxScheduledFrames = 90;
+constexpr Duration kMaxStagingDelay = 1min;
 
 }  // namespace
 
@@ -14,8 +15,15 @@ Workload::Workload(Cluster& cluster, const WorkloadOptions& options, Duration du
     : cluster_(cluster),
       rig_(cluster.get_rig()),
       random_(cluster.get_random()),
-      end_(cluster.get_time() + duration) {
+      end_(cluster.get_time() + duration),
+      media_(get_initial_media(rig_)) {
   cluster.add_observer(*this);
+  for (const auto player : rig_.list_nodes(Role::kPlayer)) {
+    if (!random_.draw_chance(10)) continue;
+    const MediaVersion version(1 + random_.draw_index(kMediaVersionCount - 1));
+    const auto delay = random_.draw_duration(0s, std::min(duration, kMaxStagingDelay));
+    cluster.get_host(player).get_media().delay_staging(version, delay);
+  }
   const auto schedule_tasks = [&](std::int64_t count, const Scheduler::Task& task) {
     for (; count > 0; --count) {
       cluster.get_scheduler().schedule_task(random_.draw_duration(0s, duration), task);
@@ -27,6 +35,8 @@ Workload::Workload(Cluster& cluster, const WorkloadOptions& options, Duration du
 
 void Workload::observe_reply(const Attempt& attempt) {
   const auto& reply = *attempt.reply;
+  const auto* media = std::get_if<MediaSwitch>(&attempt.request.command);
+  if (media != nullptr && reply.status == ReplyStatus::kAcknowledged) media_ = *media;
   const bool undecided = reply.status == ReplyStatus::kUnconfirmed || !is_final(reply.reason);
   if (random_.draw_chance(undecided ? 60 : 5)) {
     schedule_request(draw_follow_up_delay(), attempt.request);
@@ -42,6 +52,7 @@ void Workload::send_single_cue() {
     schedule_request(draw_follow_up_delay(), std::move(cancel));
   }
   if (random_.draw_chance(3)) send_service_changes();
+  if (random_.draw_chance(5)) send_media_switch();
   if (random_.draw_chance(3)) {
     request.command = draw_cue();  // Reuses the request_id.
     schedule_request(draw_follow_up_delay(), request);
@@ -60,6 +71,17 @@ void Workload::send_service_changes() {
   const SurfaceId surface(random_.draw_index(rig_.surfaces.size()));
   schedule_request(0s, make_request(ServiceChange{surface, false}));
   schedule_request(random_.draw_duration(0s, 3s), make_request(ServiceChange{surface, true}));
+}
+
+void Workload::send_media_switch() {
+  auto request = make_request(draw_media_switch());
+  // A small limit makes a Reschedule refuse the switch, and with it the requests that follow.
+  if (random_.draw_chance(40)) request.max_delay_frames = random_.draw_integer(0, 3);
+  schedule_request(0s, std::move(request));
+  if (random_.draw_chance(40)) {
+    auto rollback = make_request(media_);
+    schedule_request(draw_follow_up_delay(), std::move(rollback));
+  }
 }
 
 void Workload::schedule_request(Duration delay, Request request) {
@@ -90,14 +112,19 @@ Request Workload::draw_timed_request(Command command) {
   return request;
 }
 
+MediaSwitch Workload::draw_media_switch() {
+  return make_simulated_switch(rig_, MediaVersion(random_.draw_index(kMediaVersionCount)));
+}
+
 Cue Workload::draw_cue() {
   // The largest cues do not fit one datagram.
   Cue cue{std::vector<Action>(random_.draw_integer(1, random_.draw_chance(1) ? 150 : 3))};
-  for (auto& action : cue.actions) action = draw_action();
+  const auto media = random_.draw_chance(10) ? draw_media_switch() : media_;
+  for (auto& action : cue.actions) action = draw_action(media);
   return cue;
 }
 
-Action Workload::draw_action() {
+Action Workload::draw_action(const MediaSwitch& media) {
   using enum ActionType;
   Action action{
       .type = random_.draw_element(std::array{kPlay, kPlay, kStop, kPause, kResume, kSeek, kFade}),
@@ -105,10 +132,10 @@ Action Workload::draw_action() {
       // Most actions share two layers, so that they interact.
       .layer = random_.draw_index(random_.draw_chance(90) ? 2 : kLayerCount)};
   if (action.type == kPlay) {
-    action.asset = AssetId(random_.draw_index(rig_.assets.size()));
+    action.asset = AssetId(random_.draw_index(media.frame_counts.size()));
+    if (media.get_frame_count(action.asset) == 0) action.asset = AssetId(0);
     action.loop = random_.draw_chance(50);
-    action.position_frames =
-        random_.draw_integer(0, rig_.assets[action.asset.value].frame_count - 1);
+    action.position_frames = random_.draw_integer(0, media.get_frame_count(action.asset) - 1);
   } else if (action.type == kSeek) {
     action.position_frames = random_.draw_integer(0, 1000);
   } else if (action.type == kFade) {

@@ -3,6 +3,7 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value_from.hpp>
 
+#include "cli/activation_commands.h"
 #include "cli/commands.h"
 #include "config/media_versions.h"
 #include "media/background.h"
@@ -150,6 +151,8 @@ void add_media_command(CLI::App& program) {
                   [arguments] { return run_verify(*arguments); });
   verify.add_option("VERSION", arguments->version, "Default: every version")->type_name("");
   add_cluster_option(verify, arguments->cluster_directory);
+
+  add_activation_commands(media);
 }
 
 }  // namespace cuelock

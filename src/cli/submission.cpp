@@ -7,6 +7,7 @@
 #include "client/report_format.h"
 #include "control/reply_json.h"
 #include "control/request_json.h"
+#include "control/staged_media.h"
 
 namespace cuelock {
 
@@ -23,7 +24,7 @@ Result<ExitStatus> submit_requests(const SubmissionOptions& options,
                                    const RequestSource& make_requests) {
   const auto config = load_cluster_config(options.directory);
   if (!config) return tl::unexpected(config.error());
-  const auto requests = make_requests(NameIndex(config->rig));
+  const auto requests = make_requests(load_name_index(*config));
   if (!requests) return tl::unexpected(requests.error());
 
   const ClusterClient client(*config);

@@ -9,6 +9,7 @@
 #include "control/json_reader.h"
 #include "control/reply_json.h"
 #include "control/request_json.h"
+#include "control/staged_media.h"
 #include "control/status_json.h"
 #include "system/clock.h"
 
@@ -58,7 +59,8 @@ struct ClusterClient::Submission {
   }
 };
 
-ClusterClient::ClusterClient(const ClusterConfig& config) : config_(config), names_(config.rig) {}
+ClusterClient::ClusterClient(const ClusterConfig& config)
+    : config_(config), names_(load_name_index(config)) {}
 
 Result<Reply> ClusterClient::submit_request(const Request& request, Duration retry_duration) const {
   return submit_cues({&request, 1}, retry_duration).front();
@@ -99,7 +101,7 @@ void ClusterClient::submit_to_voter(NodeId voter, std::span<Submission* const> s
   }
   boost::json::array bodies;
   for (const auto* submission : submissions) {
-    bodies.emplace_back(encode_request(submission->request, config_.rig));
+    bodies.emplace_back(encode_request(submission->request, names_.get_rig()));
   }
   const auto json = call_node(voter, get_request_path(submissions.front()->request),
                               bodies.size() == 1 ? serialize(bodies.front()) : serialize(bodies))
@@ -110,6 +112,10 @@ void ClusterClient::submit_to_voter(NodeId voter, std::span<Submission* const> s
     } else {
       const auto& reply = json->is_array() ? json->at(index) : *json;
       submissions[index]->record_attempt(decode_reply(reply, names_));
+      // Another voter may have the manifest.
+      if (ObjectReader(reply).read_string("reason") == kManifestMissingCode) {
+        submissions[index]->decided = false;
+      }
     }
   }
 }

@@ -1,6 +1,7 @@
 #include "client/report_format.h"
 
 #include "control/alarms.h"
+#include "control/media_json.h"
 #include "control/reply_json.h"
 #include "control/status_json.h"
 #include "control/surface_json.h"
@@ -22,12 +23,17 @@ std::string_view describe_surface_state(const ClusterStatus& status, SurfaceId i
   return surface.standby ? "ok" : "NO STANDBY";
 }
 
-std::string format_surface_table(const ClusterStatus& status, const Rig& rig) {
-  constexpr std::string_view kFirstHeading = "SURFACE";
-  std::size_t name_width = kFirstHeading.size();
+std::size_t compute_name_width(std::string_view heading, const Rig& rig) {
+  std::size_t name_width = heading.size();
   for (const auto player : rig.list_nodes(Role::kPlayer)) {
     name_width = std::max(name_width, rig.get_node_name(player).size());
   }
+  return name_width;
+}
+
+std::string format_surface_table(const ClusterStatus& status, const Rig& rig) {
+  constexpr std::string_view kFirstHeading = "SURFACE";
+  const auto name_width = compute_name_width(kFirstHeading, rig);
   const auto format_row = [&](const auto&... cells) {
     return fmt::format("{1:{0}}  {2:{0}}  {3:{0}}  {4:>7}  {5}\n", name_width, cells...);
   };
@@ -44,6 +50,28 @@ std::string format_surface_table(const ClusterStatus& status, const Rig& rig) {
 std::string_view describe_readiness(const ClusterStatus& status) {
   if (!status.ready) return "NOT READY";
   return status.redundant ? "ready, redundant" : "ready, NOT REDUNDANT";
+}
+
+std::string format_progress(const MediaStatus& media) {
+  auto text = fmt::format("{}%", static_cast<int>(100 * compute_progress(media)));
+  if (media.remaining_time > 0s) {
+    text += fmt::format(", {} s left",
+                        std::chrono::ceil<std::chrono::seconds>(media.remaining_time).count());
+  }
+  return text;
+}
+
+/// One line that names the slowest verifying player; empty if no player is verifying.
+std::string format_verifying_players(const ClusterStatus& status, const Rig& rig) {
+  auto players = status.players;
+  std::erase_if(players,
+                [](const auto& media) { return media.status.phase != MediaPhase::kVerifying; });
+  if (players.empty()) return {};
+  const auto slowest = std::ranges::max_element(
+      players, {}, [](const auto& media) { return media.status.remaining_time; });
+  return fmt::format("Verifying   {} ({}){}\n", rig.get_node_name(slowest->player),
+                     format_progress(slowest->status),
+                     players.size() > 1 ? fmt::format(" and {} more", players.size() - 1) : "");
 }
 
 }  // namespace
@@ -79,10 +107,41 @@ std::string format_status(const ClusterStatus& status, NodeId node, const Rig& r
       status.show_frame ? std::to_string(status.show_frame->value) : "unknown",
       format_frame_rate(rig.frame_rate), rig.get_node_name(node),
       status.standing ? fmt::format(" ({})", get_voter_state(status, node)) : "");
+  text += format_verifying_players(status, rig);
   for (const auto& alarm : list_alarms(status, node, rig)) {
     text += fmt::format("\nALARM {}: {}\n", alarm.code, alarm.message);
   }
   return text;
+}
+
+std::string format_media_status(const ClusterStatus& status, const Rig& rig) {
+  constexpr std::string_view kFirstHeading = "PLAYER";
+  const auto name_width = compute_name_width(kFirstHeading, rig);
+  const auto format_row = [&](const auto&... cells) {
+    return fmt::format("{1:{0}}  {2:8.8}  {3:9}  {4:17}  {5:>7}  {6:>8} {7}\n", name_width,
+                       cells...);
+  };
+  auto table =
+      format_row(kFirstHeading, "VERSION", "PHASE", "PROGRESS", "DAMAGED", "REPAIRED", " STAGED");
+  for (const auto player : rig.list_nodes(Role::kPlayer)) {
+    const auto row = std::ranges::find(status.players, player, &PlayerMedia::player);
+    if (row == status.players.end()) {
+      table += fmt::format("{:{}}  no report\n", rig.get_node_name(player), name_width);
+      continue;
+    }
+    const MediaStatus& media = row->status;
+    std::string staged_versions;
+    for (const auto version : media.staged_versions) {
+      staged_versions += fmt::format(" {:.8}", format_media_version(version));
+    }
+    table += format_row(rig.get_node_name(player), format_media_version(media.version),
+                        get_phase_name(media.phase), format_progress(media),
+                        media.damaged_chunk_count, media.repaired_chunk_count, staged_versions);
+  }
+  const auto previous = status.previous_media_version;
+  return fmt::format("{}\nActive    {}\nPrevious  {}\n", table,
+                     format_media_version(status.media_version),
+                     previous == MediaVersion() ? "none" : format_media_version(previous));
 }
 
 }  // namespace cuelock

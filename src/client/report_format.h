@@ -13,4 +13,7 @@ namespace cuelock {
 /// A table of surfaces, then a summary and the alarms, which thus stay visible in a terminal.
 [[nodiscard]] std::string format_status(const ClusterStatus& status, NodeId node, const Rig& rig);
 
+/// A table of each player's verification, then the active and the previous version.
+[[nodiscard]] std::string format_media_status(const ClusterStatus& status, const Rig& rig);
+
 }  // namespace cuelock

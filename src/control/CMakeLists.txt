@@ -1,2 +1,2 @@
 cuelock_add_component(control
-  DEPENDS cuelock_model cuelock_system Boost::headers PkgConfig::sodium)
+  DEPENDS cuelock_config cuelock_model cuelock_system Boost::headers PkgConfig::sodium)

@@ -58,6 +58,24 @@ void add_surface_alarms(const ClusterStatus& status, const Rig& rig, std::vector
       "No standby is ready for {}. Start or reconnect the player that is not on air.");
 }
 
+void add_media_alarms(const ClusterStatus& status, const Rig& rig, std::vector<Alarm>& alarms) {
+  const auto add_alarm = [&](std::string_view code, MediaPhase phase,
+                             fmt::format_string<std::string> message_format) {
+    std::vector<NodeId> players;
+    for (const auto& [player, media] : status.players) {
+      if (media.phase == phase) players.push_back(player);
+    }
+    if (players.empty()) return;
+    alarms.push_back({code, fmt::format(message_format, format_players(players, rig))});
+  };
+  add_alarm("media_missing", MediaPhase::kMissing,
+            "The active media version is not staged for {}, which cannot go on air. Run `cuelock "
+            "media stage` on each machine, or `cuelock media rollback`.");
+  add_alarm("media_damaged", MediaPhase::kRepairing,
+            "Damaged media is being repaired on {}. If this persists, no other player has an "
+            "intact copy: stage the version again.");
+}
+
 }  // namespace
 
 std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node, const Rig& rig) {
@@ -66,6 +84,7 @@ std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node, const R
   // Surface states come from the sink, so they are stale unless it is presenting.
   if (status.presenting) {
     add_surface_alarms(status, rig, alarms);
+    add_media_alarms(status, rig, alarms);
   } else if (node == rig.get_sink()) {
     alarms.push_back({"sink_not_presenting",
                       "The sink is waiting for the show time or the cue log. Start or reconnect "

@@ -13,11 +13,15 @@ namespace cuelock {
 inline constexpr std::string_view kCuesPath = "/v1/cues";
 inline constexpr std::string_view kCancelPath = "/v1/cancel";
 inline constexpr std::string_view kServicePath = "/v1/service";
+inline constexpr std::string_view kMediaPath = "/v1/media";
 inline constexpr std::string_view kRecoverPath = "/v1/recover";
 inline constexpr std::string_view kStatusPath = "/v1/status";
 
+/// The `reason` with which a voter refuses a request that needs a manifest that it lacks.
+inline constexpr std::string_view kManifestMissingCode = "manifest_missing";
+
 [[nodiscard]] inline std::string_view get_request_path(const Request& request) {
-  return std::array{kCuesPath, kCancelPath, kServicePath}.at(request.command.index());
+  return std::array{kCuesPath, kCancelPath, kServicePath, kMediaPath}.at(request.command.index());
 }
 
 inline constexpr std::size_t kMaxHeaderBytes = 16UL << 10;

@@ -12,7 +12,8 @@ namespace cuelock {
 namespace {
 
 /// Indexed by Route.
-constexpr std::array kPaths{kStatusPath, kCuesPath, kCancelPath, kServicePath, kRecoverPath};
+constexpr std::array kPaths{kStatusPath,  kCuesPath,  kCancelPath,
+                            kServicePath, kMediaPath, kRecoverPath};
 
 /// The time taken depends only on the lengths, which are not secret.
 bool is_same_token(std::string_view actual, std::string_view expected) {

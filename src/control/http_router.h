@@ -14,7 +14,7 @@ namespace cuelock {
 enum class Access : std::uint8_t { kNone, kViewer, kOperator };
 inline constexpr std::size_t kAccessLevelCount = 3;
 
-enum class Route : std::uint8_t { kStatus, kCues, kCancel, kService, kRecover };
+enum class Route : std::uint8_t { kStatus, kCues, kCancel, kService, kMedia, kRecover };
 
 /// Decides from the header alone whether a request is permitted.
 struct HttpRouter {

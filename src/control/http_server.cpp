@@ -60,7 +60,8 @@ struct HttpServer::State {
       : acceptor(open_acceptor(io_context, options)),
         port(acceptor.local_endpoint().port()),
         on_input(options.on_input),
-        dispatcher(rig, node, [this] { schedule_notification(); }),
+        dispatcher(
+            rig, node, [this] { schedule_notification(); }, options.add_staged_media),
         connection_context{
             .router = {rig.get_role(node), options.operator_token, options.viewer_token},
             .dispatcher = dispatcher,
@@ -138,6 +139,11 @@ void HttpServer::deliver_status(ClusterStatus status) {
   boost::asio::post(state_->io_context, [this, status = std::move(status)] {
     state_->dispatcher.deliver_status(status);
   });
+}
+
+void HttpServer::deliver_media_version(MediaVersion version) {
+  boost::asio::post(state_->io_context,
+                    [this, version] { state_->dispatcher.deliver_media_version(version); });
 }
 
 }  // namespace cuelock

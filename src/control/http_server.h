@@ -12,6 +12,8 @@
 
 namespace cuelock {
 
+class NameIndex;
+
 struct HttpServerOptions {
   /// An IPv4 address or a name.
   std::string host;
@@ -24,6 +26,8 @@ struct HttpServerOptions {
   /// Runs on the server's thread after each batch of input. It must not block, and must cause the
   /// protocol thread to call take_input.
   std::function<void()> on_input;
+  /// Runs on the server's thread, and adds the media versions that were staged since the last call.
+  std::function<void(NameIndex&)> add_staged_media = [](NameIndex&) {};
   std::size_t max_connection_count = kMaxConnectionCount;
   Duration receive_timeout = kReceiveTimeout;
 };
@@ -47,6 +51,8 @@ class HttpServer {
   void deliver_replies(std::vector<AttemptReply> replies);
   /// Answers every waiting status query.
   void deliver_status(ClusterStatus status);
+  /// Reports a change of the active media version.
+  void deliver_media_version(MediaVersion version);
 
  private:
   struct State;

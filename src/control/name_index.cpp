@@ -16,10 +16,24 @@ NameIndex::NameIndex(const Rig& rig) : rig_(rig) {
   for (SurfaceId id; id.value < rig.surfaces.size(); ++id) {
     surfaces_.emplace(rig.surfaces[id.value].name, id);
   }
-  for (AssetId id; id.value < rig.assets.size(); ++id) {
-    assets_.emplace(rig.assets[id.value].name, id);
-  }
+  add_media_version(rig.media_version, rig.assets);
   for (NodeId id; id.value < rig.get_node_count(); ++id) nodes_.emplace(rig.get_node_name(id), id);
+}
+
+void NameIndex::add_media_version(MediaVersion version, const std::vector<Asset>& assets) {
+  media_switches_[version] = make_media_switch(rig_, version, assets);
+  rig_.assets.resize(std::max(rig_.assets.size(), assets.size()));
+  for (AssetId id; id.value < assets.size(); ++id) {
+    const Asset& asset = assets[id.value];
+    Asset& merged = rig_.assets[id.value];
+    // Staging reuses an index after every version that had it was deleted.
+    if (merged.name != asset.name) {
+      if (find_asset(merged.name) == id) assets_.erase(merged.name);
+      merged = asset;
+    }
+    merged.frame_count = std::max(merged.frame_count, asset.frame_count);
+    assets_[asset.name] = id;
+  }
 }
 
 std::optional<SurfaceId> NameIndex::find_surface(std::string_view name) const {
@@ -32,6 +46,11 @@ std::optional<AssetId> NameIndex::find_asset(std::string_view name) const {
 
 std::optional<NodeId> NameIndex::find_node(std::string_view name) const {
   return find_id(nodes_, name);
+}
+
+const MediaSwitch* NameIndex::find_media_switch(MediaVersion version) const {
+  const auto entry = media_switches_.find(version);
+  return entry == media_switches_.end() ? nullptr : &entry->second;
 }
 
 }  // namespace cuelock

@@ -1,23 +1,31 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
 
-#include "model/rig.h"
+#include "model/request.h"
 
 namespace cuelock {
 
-/// Maps the names in a rig to ids. Build it once; `rig` must outlive it.
+/// Maps the names in a rig and in its media versions to ids.
 class NameIndex {
  public:
   explicit NameIndex(const Rig& rig);
 
+  /// Merges the `assets` of a staged version, which keep their indexes in all versions.
+  void add_media_version(MediaVersion version, const std::vector<Asset>& assets);
+
+  /// Has the assets of all versions, each with its greatest frame_count. A request that is valid
+  /// for this rig stays valid after a media switch, so its retry reaches the log.
   [[nodiscard]] const Rig& get_rig() const { return rig_; }
   [[nodiscard]] std::optional<SurfaceId> find_surface(std::string_view name) const;
   [[nodiscard]] std::optional<AssetId> find_asset(std::string_view name) const;
   [[nodiscard]] std::optional<NodeId> find_node(std::string_view name) const;
+  /// The command that activates `version`, or null.
+  [[nodiscard]] const MediaSwitch* find_media_switch(MediaVersion version) const;
 
  private:
   struct NameHash : std::hash<std::string_view> {
@@ -26,7 +34,8 @@ class NameIndex {
   template <typename Id>
   using IdMap = boost::unordered_flat_map<std::string, Id, NameHash, std::equal_to<>>;
 
-  const Rig& rig_;
+  Rig rig_;
+  std::map<MediaVersion, MediaSwitch> media_switches_;
   IdMap<SurfaceId> surfaces_;
   IdMap<AssetId> assets_;
   IdMap<NodeId> nodes_;

@@ -13,11 +13,13 @@ namespace {
 constexpr auto kStatusNames =
     std::to_array<std::string_view>({"unconfirmed", "acknowledged", "refused"});
 
+constexpr std::string_view kFailedPlayersKey = "players_without_media";
+
 struct ReasonDescription {
   RefusalReason reason;
   std::string_view code;
   unsigned http_status;
-  /// {0} is the requested frame and {1} the dark surfaces.
+  /// {0} is the requested frame, {1} the dark surfaces and {2} the players without the media.
   std::string_view message_format;
 };
 
@@ -36,6 +38,16 @@ constexpr auto kReasons = std::to_array<ReasonDescription>({
      "target."},
     {RefusalReason::kRequestIdReused, "request_id_reused", 409,
      "This request_id belongs to a different request. Send this one with a new request_id."},
+    {RefusalReason::kMediaMissing, "media_missing", 409,
+     "The media version is not staged for {2}. Check that each player is running, run `cuelock "
+     "media stage` on its machine, then activate with a new request_id."},
+    {RefusalReason::kUnknownAsset, "unknown_asset", 409,
+     "An asset that the cue plays is not in the active media version, or ends before "
+     "position_frames. Run `cuelock media activate`, or correct the cue; then send it with a new "
+     "request_id."},
+    {RefusalReason::kMediaSwitchRefused, "media_switch_refused", 409,
+     "The request followed a media activation that was then refused. Check `cuelock media status`, "
+     "then send the request with a new request_id."},
     {RefusalReason::kNoQuorum, "no_quorum", 503,
      "This voter cannot reach a leader. Retry on another voter with the same request_id."},
     {RefusalReason::kSinkUnavailable, "sink_unavailable", 503,
@@ -76,7 +88,8 @@ std::string explain_reply(const Reply& reply, const Rig& rig) {
   const auto surfaces = format_surfaces(reply.failed_surfaces, rig);
   if (reply.status == ReplyStatus::kRefused) {
     return fmt::format(fmt::runtime(describe_reason(reply.reason).message_format),
-                       reply.requested_frame.value, surfaces);
+                       reply.requested_frame.value, surfaces,
+                       format_players(reply.failed_players, rig));
   }
   if (surfaces.empty()) {
     return "The outcome is not known yet. Retry on any voter with the same request_id; the "
@@ -113,6 +126,9 @@ boost::json::object encode_reply(std::string_view request_id, const Reply& reply
     json.emplace(get_failed_surfaces_key(reply.status),
                  encode_surfaces(reply.failed_surfaces, rig));
   }
+  if (!reply.failed_players.empty()) {
+    json.emplace(kFailedPlayersKey, encode_players(reply.failed_players, rig));
+  }
   return json;
 }
 
@@ -140,6 +156,11 @@ Result<Reply> decode_reply(const boost::json::value& json, const NameIndex& name
               .assigned_frame = ShowFrame(read_integer("assigned_frame")),
               .skipped_surfaces = read_surface_list("skipped_surfaces"),
               .failed_surfaces = read_surface_list(get_failed_surfaces_key(status))};
+  if (reader.has_field(kFailedPlayersKey)) {
+    for (const auto& name : reader.read_array(kFailedPlayersKey)) {
+      reply.failed_players.push_back(decode_player(reader, kFailedPlayersKey, name, names));
+    }
+  }
   if (status == ReplyStatus::kRefused) {
     const auto* description =
         std::ranges::find(kReasons, reader.read_string("reason"), &ReasonDescription::code);

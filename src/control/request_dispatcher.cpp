@@ -17,12 +17,24 @@ namespace {
 Result<Request> decode_element(Route route, const boost::json::value& json,
                                const NameIndex& names) {
   if (route == Route::kCues) return decode_cue(json, names);
+  if (route == Route::kMedia) return decode_media_switch(json, names);
   return route == Route::kCancel ? decode_cancel(json, names) : decode_service_change(json, names);
 }
 
-/// Final, because validity depends only on the request and the rig.
-boost::json::object encode_invalid_request(const boost::json::value& element, const Error& error) {
-  auto json = encode_refusal("invalid_request", error.message, /*final=*/true);
+/// Not final, because another voter may have the manifest.
+boost::json::object encode_missing_manifest(MediaVersion version, const Error& error) {
+  return encode_refusal(
+      kManifestMissingCode,
+      fmt::format("This voter has no manifest of media version {0} ({1}). Stage the version on its "
+                  "machine, or copy versions/{0} to its cluster directory.",
+                  format_media_version(version), error.message),
+      /*final=*/false);
+}
+
+boost::json::object encode_decoding_error(const boost::json::value& element, const Error& error,
+                                          std::optional<MediaVersion> missing_version) {
+  auto json = missing_version ? encode_missing_manifest(*missing_version, error)
+                              : encode_refusal("invalid_request", error.message, /*final=*/true);
   const auto request_id = ObjectReader(element).read_string("request_id");
   const bool has_valid_id = !request_id.empty() && request_id.size() <= kMaxIdentifierBytes;
   json["request_id"] = has_valid_id ? boost::json::value(request_id) : nullptr;
@@ -58,8 +70,14 @@ class RequestDispatcher::PendingResponse {
   boost::json::array results_;
 };
 
-RequestDispatcher::RequestDispatcher(const Rig& rig, NodeId node, std::function<void()> on_input)
-    : names_(rig), node_(node), on_input_(std::move(on_input)) {}
+RequestDispatcher::RequestDispatcher(const Rig& rig, NodeId node, std::function<void()> on_input,
+                                     std::function<void(NameIndex&)> add_staged_media)
+    : names_(rig),
+      node_(node),
+      on_input_(std::move(on_input)),
+      add_staged_media_(std::move(add_staged_media)) {
+  deliver_media_version(rig.media_version);
+}
 
 void RequestDispatcher::dispatch_request(Route route, std::string_view body, LocalTime arrival,
                                          Responder responder) {
@@ -95,6 +113,11 @@ void RequestDispatcher::deliver_status(const ClusterStatus& status) {
   for (const auto& responder : std::exchange(status_responders_, {})) responder({200, body});
 }
 
+void RequestDispatcher::deliver_media_version(MediaVersion version) {
+  active_version_ = version;
+  add_staged_media_(names_);
+}
+
 void RequestDispatcher::submit_requests(Route route, std::string_view body, LocalTime arrival,
                                         Responder responder) {
   boost::json::monotonic_resource arena;
@@ -121,10 +144,19 @@ std::vector<ControlAttempt> RequestDispatcher::make_attempts(
     const std::shared_ptr<PendingResponse>& response) {
   std::vector<ControlAttempt> attempts;
   attempts.reserve(elements.size());
+  bool media_reloaded = false;
   for (std::size_t index = 0; index < elements.size(); ++index) {
     auto request = decode_element(route, elements[index], names_);
+    // The element may name a newly staged version or asset. Valid requests never read the disk.
+    if (!request && !std::exchange(media_reloaded, true)) {
+      add_staged_media_(names_);
+      request = decode_element(route, elements[index], names_);
+    }
     if (!request) {
-      response->set_result(index, 400, encode_invalid_request(elements[index], request.error()));
+      const auto missing_version = find_missing_manifest(route, elements[index]);
+      response->set_result(
+          index, missing_version ? 503 : 400,
+          encode_decoding_error(elements[index], request.error(), missing_version));
     } else if (pending_replies_.size() >= kMaxPendingReplyCount) {
       const Reply reply{.status = ReplyStatus::kRefused, .reason = RefusalReason::kOverloaded};
       response->set_result(index, get_http_status(reply),
@@ -137,6 +169,16 @@ std::vector<ControlAttempt> RequestDispatcher::make_attempts(
     }
   }
   return attempts;
+}
+
+std::optional<MediaVersion> RequestDispatcher::find_missing_manifest(
+    Route route, const boost::json::value& element) const {
+  std::optional<MediaVersion> version;
+  if (route == Route::kCues) version = active_version_;
+  if (route == Route::kMedia) {
+    version = parse_media_version(ObjectReader(element).read_string("media_version"));
+  }
+  return version && names_.find_media_switch(*version) == nullptr ? version : std::nullopt;
 }
 
 void RequestDispatcher::add_input(ControlInput addition) {

@@ -18,12 +18,14 @@ namespace cuelock {
 class RequestDispatcher {
  public:
   /// Calls `on_input` whenever it has added input.
-  RequestDispatcher(const Rig& rig, NodeId node, std::function<void()> on_input);
+  RequestDispatcher(const Rig& rig, NodeId node, std::function<void()> on_input,
+                    std::function<void(NameIndex&)> add_staged_media);
 
   void dispatch_request(Route route, std::string_view body, LocalTime arrival, Responder responder);
   [[nodiscard]] ControlInput take_input();
   void deliver_replies(std::span<const AttemptReply> replies);
   void deliver_status(const ClusterStatus& status);
+  void deliver_media_version(MediaVersion version);
 
  private:
   class PendingResponse;
@@ -39,11 +41,16 @@ class RequestDispatcher {
                                             std::span<const boost::json::value> elements,
                                             LocalTime arrival,
                                             const std::shared_ptr<PendingResponse>& response);
+  /// The version whose manifest this host lacks and needs to decode `element`, if any.
+  [[nodiscard]] std::optional<MediaVersion> find_missing_manifest(
+      Route route, const boost::json::value& element) const;
   void add_input(ControlInput addition);
 
   NameIndex names_;
   NodeId node_;
   std::function<void()> on_input_;
+  std::function<void(NameIndex&)> add_staged_media_;
+  MediaVersion active_version_;
 
   AttemptId last_attempt_;
   /// Keyed by AttemptId.

@@ -5,6 +5,7 @@
 
 #include "base/overloaded.h"
 #include "control/json_reader.h"
+#include "control/media_json.h"
 #include "control/surface_json.h"
 
 namespace cuelock {
@@ -117,9 +118,17 @@ Result<Request> decode_service_change(const boost::json::value& json, const Name
   return finish_request(reader, change, names.get_rig());
 }
 
+Result<Request> decode_media_switch(const boost::json::value& json, const NameIndex& names) {
+  ObjectReader reader(json);
+  const auto* media = names.find_media_switch(read_media_version(reader, "media_version"));
+  if (media == nullptr) reader.reject_field("media_version", "a staged version");
+  return finish_request(reader, media == nullptr ? MediaSwitch() : *media, names.get_rig());
+}
+
 Result<Request> decode_request(const boost::json::value& json, const NameIndex& names) {
   ObjectReader reader(json);
   if (reader.has_field("target_request_id")) return decode_cancel(json, names);
+  if (reader.has_field("media_version")) return decode_media_switch(json, names);
   if (reader.has_field("in_service")) return decode_service_change(json, names);
   return decode_cue(json, names);
 }

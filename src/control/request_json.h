@@ -14,6 +14,8 @@ namespace cuelock {
 [[nodiscard]] Result<Request> decode_cancel(const boost::json::value& json, const NameIndex& names);
 [[nodiscard]] Result<Request> decode_service_change(const boost::json::value& json,
                                                     const NameIndex& names);
+[[nodiscard]] Result<Request> decode_media_switch(const boost::json::value& json,
+                                                  const NameIndex& names);
 /// The inverse of encode_request. It selects the decoder by the fields that are present.
 [[nodiscard]] Result<Request> decode_request(const boost::json::value& json,
                                              const NameIndex& names);

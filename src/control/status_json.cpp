@@ -4,6 +4,7 @@
 
 #include "control/alarms.h"
 #include "control/json_reader.h"
+#include "control/media_json.h"
 
 namespace cuelock {
 namespace {
@@ -99,6 +100,7 @@ boost::json::object encode_status(const ClusterStatus& status, NodeId node, cons
     alarms.push_back({{"code", alarm.code}, {"message", alarm.message}});
   }
   json["surfaces"] = encode_surface_statuses(status, rig);
+  for (auto& field : encode_media_fields(status, rig)) json[field.key()] = std::move(field.value());
   return json;
 }
 
@@ -126,6 +128,7 @@ Result<ClusterStatus> decode_status(const boost::json::value& json, const NameIn
         std::ranges::count(healthy_voters, encode_node(voter, rig)) != 0;
   }
   read_surface_statuses(reader, names, status);
+  read_media_fields(reader, names, status);
   return reader.make_result(std::move(status));
 }
 

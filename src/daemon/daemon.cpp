@@ -11,6 +11,7 @@
 #include <csignal>
 
 #include "control/http_server.h"
+#include "control/staged_media.h"
 #include "daemon/event_loop.h"
 #include "daemon/player_host.h"
 #include "daemon/sync_monitor.h"
@@ -73,7 +74,8 @@ HttpServer start_http_server(const ClusterConfig& config, const NodeConfig& node
            .port = node.http_port,
            .operator_token = config.operator_token,
            .viewer_token = config.viewer_token,
-           .on_input = loop.make_waker()}};
+           .on_input = loop.make_waker(),
+           .add_staged_media = [&config](NameIndex& names) { add_staged_media(config, names); }}};
 }
 
 void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop) {
@@ -81,6 +83,7 @@ void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& l
   Voter voter(loop.get_context(), disk);
   auto server = start_http_server(config, node, loop);
   SyncMonitor sync_monitor(config.get_budget_path(), disk);
+  MediaVersion media_version = config.rig.media_version;
   loop.run_steps(voter, [&] {
     auto input = server.take_input();
     for (auto& [id, request, arrival] : input.attempts)
@@ -90,6 +93,10 @@ void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& l
     voter.poll();
     sync_monitor.observe_disk();
     if (voter.has_failed()) throw std::runtime_error(disk.get_failure_message());
+    if (media_version != voter.get_media_version()) {
+      media_version = voter.get_media_version();
+      server.deliver_media_version(media_version);
+    }
     server.deliver_replies(voter.take_replies());
     if (input.status_requested) server.deliver_status(voter.get_status());
   });

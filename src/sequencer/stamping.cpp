@@ -35,7 +35,7 @@ std::optional<Refusal> find_media_refusal(const StampedRequest& stamped,
   } else if (const auto* cue = std::get_if<Cue>(&stamped.request.command)) {
     for (const auto& action : cue->actions) {
       if (action.type == ActionType::kPlay &&
-          inputs.ledger.get_media().get_frame_count(action.asset) == 0) {
+          inputs.ledger.get_media().get_frame_count(action.asset) <= action.position_frames) {
         return Refusal{RefusalReason::kUnknownAsset};
       }
     }

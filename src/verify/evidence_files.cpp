@@ -151,8 +151,7 @@ json::object encode_cut_off(const CutOff& cut_off, const Rig& rig) {
 
 }  // namespace
 
-Result<ClientHistory> read_history_file(const std::filesystem::path& path, const Rig& rig) {
-  const NameIndex names(rig);
+Result<ClientHistory> read_history_file(const std::filesystem::path& path, const NameIndex& names) {
   ClientHistory history;
   const auto decode_header = [&](ObjectReader& reader) {
     check_format(reader, kHistoryFormat);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "control/name_index.h"
 #include "verify/evidence.h"
 
 namespace cuelock {
@@ -16,7 +17,7 @@ inline constexpr std::string_view kHistoryFileName = "history.jsonl";
 inline constexpr std::string_view kStallsFileName = "stalls.jsonl";
 
 [[nodiscard]] Result<ClientHistory> read_history_file(const std::filesystem::path& path,
-                                                      const Rig& rig);
+                                                      const NameIndex& names);
 [[nodiscard]] Result<> write_history_file(const std::filesystem::path& path,
                                           const ClientHistory& history, const Rig& rig);
 

@@ -5,6 +5,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "control/request_json.h"
+#include "control/staged_media.h"
 #include "verify/log_checks.h"
 
 namespace cuelock {
@@ -59,6 +60,25 @@ class FrameCsvWriter {
   std::int64_t unknown_player_record_count_ = 0;
 };
 
+Result<boost::json::object> encode_executed_request(const verify::LoggedRequest& logged,
+                                                    const Rig& rig) {
+  const Request& request = logged.stamped.request;
+  boost::json::object json{{"request_id", request.request_id},
+                           {"log_index", logged.position.index.value},
+                           {"assigned_frame", logged.stamped.assigned_frame.value}};
+  if (const auto* media = std::get_if<MediaSwitch>(&request.command)) {
+    json["actions"].emplace_array();
+    json["media_version"] = format_media_version(media->version);
+    return json;
+  }
+  // Fails if the manifest that names an asset was deleted.
+  if (const auto valid = validate_request(request, rig); !valid) {
+    return make_error("omitted {}: {}", describe_request(logged), valid.error().message);
+  }
+  json["actions"] = encode_actions(std::get<Cue>(request.command), rig);
+  return json;
+}
+
 }  // namespace
 
 Result<DamageList> export_cues(const ClusterConfig& config, std::ostream& output) {
@@ -72,18 +92,17 @@ Result<DamageList> export_cues(const ClusterConfig& config, std::ostream& output
   });
   if (!logs) return tl::unexpected(logs.error());
 
+  const NameIndex names = load_name_index(config);
   VerificationReport report;
   verify::LogInterpreter interpreter(verify::select_authoritative_log(*logs), report);
   interpreter.release_entries(std::max(release_index, verify::find_stored_release(*logs)));
   for (const auto& [index, logged] : interpreter.get_requests()) {
     if (!interpreter.is_executable(logged)) continue;
-    const Request& request = logged.stamped.request;
-    output << boost::json::object{{"request_id", request.request_id},
-                                  {"log_index", index.value},
-                                  {"assigned_frame", logged.stamped.assigned_frame.value},
-                                  {"actions",
-                                   encode_actions(std::get<Cue>(request.command), config.rig)}}
-           << '\n';
+    if (const auto json = encode_executed_request(logged, names.get_rig())) {
+      output << *json << '\n';
+    } else {
+      damage.push_back(json.error().message);
+    }
   }
   for (const auto& [check, violations] : report.violations) {
     damage.insert(damage.end(), violations.examples.begin(), violations.examples.end());

@@ -9,7 +9,7 @@
 
 namespace cuelock {
 
-/// JSON Lines of the cues that were released and not cancelled, in log order.
+/// JSON Lines of the cues and media switches that were released and not cancelled, in log order.
 [[nodiscard]] Result<DamageList> export_cues(const ClusterConfig& config, std::ostream& output);
 
 /// CSV with one row for each record and each blank.

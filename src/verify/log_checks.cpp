@@ -89,6 +89,36 @@ void check_cancel(const LoggedRequest& cancel, const LoggedRequest* target,
   }
 }
 
+bool plays_missing_frame(const Request& request, const MediaSwitch& media) {
+  const auto* cue = std::get_if<Cue>(&request.command);
+  return cue != nullptr && std::ranges::any_of(cue->actions, [&](const Action& action) {
+           return action.type == ActionType::kPlay &&
+                  action.position_frames >= media.get_frame_count(action.asset);
+         });
+}
+
+/// A request is accepted or refused according to the media switch that precedes it in the log.
+void check_media_decision(const LoggedRequest& logged, const MediaSwitch& initial_media,
+                          const LogInterpreter& interpreter, VerificationReport& report) {
+  const LoggedRequest* preceding = interpreter.find_request(logged.media_index);
+  const MediaSwitch& media = preceding == nullptr
+                                 ? initial_media
+                                 : std::get<MediaSwitch>(preceding->stamped.request.command);
+  const auto add_violation = [&](std::string_view description) {
+    report.add_violation(Check::kWrongMediaDecision, "{} {} media version {}",
+                         describe_request(logged), description,
+                         format_media_version(media.version));
+  };
+  const bool frame_missing = plays_missing_frame(logged.stamped.request, media);
+  if (logged.initial_refusal == RefusalReason::kUnknownAsset && !frame_missing) {
+    add_violation("was refused, but its assets are in");
+  }
+  if (!interpreter.has_run(logged) || logged.has_command<ServiceChange>()) return;
+  if (frame_missing) add_violation("ran, but plays a frame that is not in");
+  if (preceding != nullptr && preceding->refused)
+    add_violation("ran without the refused switch to");
+}
+
 void count_cue(const LoggedRequest& logged, const LogInterpreter& interpreter,
                CueFigures& figures) {
   if (logged.refused) ++figures.refused_count;
@@ -141,8 +171,10 @@ void check_logged_requests(const Rig& rig, const LogInterpreter& interpreter,
                            LogIndex majority_index, VerificationReport& report) {
   report.cues.release_index = interpreter.get_release_index();
   std::unordered_map<std::string_view, LogIndex> index_by_request_id;
+  const MediaSwitch initial_media = get_initial_media(rig);
   for (const auto& [index, logged] : interpreter.get_requests()) {
     if (logged.has_command<Cue>()) count_cue(logged, interpreter, report.cues);
+    check_media_decision(logged, initial_media, interpreter, report);
     if (!interpreter.has_run(logged)) continue;
 
     const std::string& request_id = logged.stamped.request.request_id;

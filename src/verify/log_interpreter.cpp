@@ -48,15 +48,18 @@ bool LogInterpreter::is_cancelled(const LoggedRequest& logged) const {
 }
 
 bool LogInterpreter::is_executable(const LoggedRequest& logged) const {
-  return logged.has_command<Cue>() && has_run(logged) && !is_cancelled(logged);
+  return (logged.has_command<Cue>() || logged.has_command<MediaSwitch>()) && has_run(logged) &&
+         !is_cancelled(logged);
 }
 
 void LogInterpreter::apply_entries(LogIndex last_index) {
   while (applied_index_ < last_index) {
     const Operation operation = decode_entry(log_.get_entry(++applied_index_));
     std::visit(Overloaded{
-                   [&](const StampedRequest& stamped) { add_request(stamped, false); },
-                   [&](const RefusedRequest& refused) { add_request(refused.stamped, true); },
+                   [&](const StampedRequest& stamped) { add_request(stamped, std::nullopt); },
+                   [&](const RefusedRequest& refused) {
+                     add_request(refused.stamped, refused.refusal.reason);
+                   },
                    [&](const Reschedule& reschedule) { apply_reschedule(reschedule); },
                    [&](const Outcome& outcome) { apply_outcome(outcome); },
                    [](const auto& /*operation without effect on requests*/) {},
@@ -65,8 +68,11 @@ void LogInterpreter::apply_entries(LogIndex last_index) {
   }
 }
 
-void LogInterpreter::add_request(StampedRequest stamped, bool refused) {
-  LoggedRequest logged{log_.get_position(applied_index_), std::move(stamped), refused};
+void LogInterpreter::add_request(StampedRequest stamped, std::optional<RefusalReason> refusal) {
+  LoggedRequest logged{log_.get_position(applied_index_), std::move(stamped), refusal.has_value()};
+  logged.initial_refusal = refusal.value_or(RefusalReason::kNone);
+  if (!media_indexes_.empty()) logged.media_index = media_indexes_.back();
+  if (logged.has_command<MediaSwitch>() && !refusal) media_indexes_.push_back(applied_index_);
   const auto target = requests_.find(logged.stamped.target_index);
   if (logged.has_command<Cancel>() && target != requests_.end()) {
     target->second.cancels.push_back(applied_index_);
@@ -83,7 +89,10 @@ void LogInterpreter::apply_reschedule(const Reschedule& reschedule) {
     logged.refused =
         std::ranges::binary_search(reschedule.refused_entries, index, {}, &RefusedEntry::index);
     if (logged.refused || stamped.assigned_frame < reschedule.frame) check_revocation(logged);
-    if (logged.refused) continue;
+    if (logged.refused) {
+      std::erase(media_indexes_, index);
+      continue;
+    }
     stamped.assigned_frame = std::max(stamped.assigned_frame, reschedule.frame);
     stamped.skipped_surfaces = stamped.skipped_surfaces | (reschedule.out_of_service &
                                                            get_addressed_surfaces(stamped.request));

@@ -18,6 +18,10 @@ struct LoggedRequest {
   bool acknowledged = false;
   /// The cancels that target it, whether or not they ran.
   std::vector<LogIndex> cancels;
+  /// The reason of a refusal in its own entry, as opposed to one by a Reschedule.
+  RefusalReason initial_refusal = RefusalReason::kNone;
+  /// The last media switch that was not refused when this entry was appended; 0 if none.
+  LogIndex media_index;
 
   template <typename CommandType>
   [[nodiscard]] bool has_command() const {
@@ -29,7 +33,7 @@ struct LoggedRequest {
 [[nodiscard]] std::string describe_request(const LoggedRequest& logged);
 
 struct ReleaseStep {
-  /// The newly released cues and cancels that are not refused.
+  /// The newly released cues, cancels and media switches that are not refused.
   std::vector<const LoggedRequest*> requests;
   /// An entry that had already been released was moved or refused.
   bool revoked = false;
@@ -55,12 +59,12 @@ class LogInterpreter {
   /// True for a released request that is not refused. A service change needs no release.
   [[nodiscard]] bool has_run(const LoggedRequest& logged) const;
   [[nodiscard]] bool is_cancelled(const LoggedRequest& logged) const;
-  /// True for the cues that determine frames: those that have run and are not cancelled.
+  /// True for the cues and media switches that have run and are not cancelled.
   [[nodiscard]] bool is_executable(const LoggedRequest& logged) const;
 
  private:
   void apply_entries(LogIndex last_index);
-  void add_request(StampedRequest stamped, bool refused);
+  void add_request(StampedRequest stamped, std::optional<RefusalReason> refusal);
   void apply_reschedule(const Reschedule& reschedule);
   void apply_outcome(const Outcome& outcome);
   void check_revocation(const LoggedRequest& changed);
@@ -68,6 +72,8 @@ class LogInterpreter {
   const Log& log_;
   VerificationReport& report_;
   std::map<LogIndex, LoggedRequest> requests_;
+  /// The media switches that are not refused, in ascending order.
+  std::vector<LogIndex> media_indexes_;
   LogIndex applied_index_;
   LogIndex release_index_;
   /// The highest release that an applied Outcome or Reschedule mentions.

@@ -3,16 +3,26 @@
 #include <bit>
 
 #include "base/hash.h"
+#include "config/media_versions.h"
 
 namespace cuelock::verify {
 
-MediaDigests::MediaDigests(const ClusterConfig& config)
-    : config_(config), players_(config.rig.list_nodes(Role::kPlayer)), layout_(config.manifest) {
+VersionDigests::VersionDigests(const ClusterConfig& config, Manifest manifest)
+    : config_(config),
+      manifest_(std::move(manifest)),
+      players_(config.rig.list_nodes(Role::kPlayer)),
+      layout_(manifest_) {
   cache_.resize(std::min(std::bit_ceil(layout_.count_chunks()), kMaxCachedChunkCount));
 }
 
-std::uint64_t MediaDigests::get_digest(MediaPosition position) {
-  const auto [chunk, offset] = config_.manifest.locate_frame(position);
+std::uint64_t VersionDigests::get_digest(MediaPosition position) {
+  if (position.asset.value >= manifest_.assets.size() ||
+      position.frame >= manifest_.assets[position.asset.value].frame_count) {
+    error_ = Error{fmt::format("the manifest lacks frame {} of asset {}, which the cue log plays",
+                               position.frame, position.asset.value)};
+    return 0;
+  }
+  const auto [chunk, offset] = manifest_.locate_frame(position);
   const auto table_index = layout_.get_table_index(chunk);
   CachedChunk& cached = cache_[table_index & (cache_.size() - 1)];
   if (cached.table_index != table_index && !error_) {
@@ -22,7 +32,7 @@ std::uint64_t MediaDigests::get_digest(MediaPosition position) {
   return cached.digests[offset / kMediaFrameBytes];
 }
 
-void MediaDigests::load_chunk(ChunkId chunk, CachedChunk& cached) {
+void VersionDigests::load_chunk(ChunkId chunk, CachedChunk& cached) {
   auto result = read_from_current_player(chunk);
   for (std::size_t attempt = 1; !result && attempt < players_.size(); ++attempt) {
     player_index_ = (player_index_ + 1) % players_.size();
@@ -39,15 +49,29 @@ void MediaDigests::load_chunk(ChunkId chunk, CachedChunk& cached) {
   }
 }
 
-Result<> MediaDigests::read_from_current_player(ChunkId chunk) {
+Result<> VersionDigests::read_from_current_player(ChunkId chunk) {
   if (!reader_) {
-    auto reader =
-        ChunkReader::open_media(config_.manifest, config_.get_chunk_table_path(),
-                                config_.get_node(players_[player_index_]).media_directory);
+    auto reader = open_media_version(config_, players_[player_index_], manifest_.compute_version());
     if (!reader) return tl::unexpected(reader.error());
     reader_ = std::move(*reader);
   }
   return reader_->read_chunk(chunk, *buffer_);
+}
+
+std::uint64_t MediaDigests::get_digest(MediaPosition position) {
+  if (error_) return 0;
+  auto entry = versions_.find(position.version);
+  if (entry == versions_.end()) {
+    auto manifest = read_version_manifest(config_, position.version);
+    if (!manifest) {
+      error_ = manifest.error();
+      return 0;
+    }
+    entry = versions_.try_emplace(position.version, config_, *std::move(manifest)).first;
+  }
+  const auto digest = entry->second.get_digest(position);
+  error_ = entry->second.get_error();
+  return digest;
 }
 
 }  // namespace cuelock::verify

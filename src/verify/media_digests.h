@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -11,11 +12,11 @@
 
 namespace cuelock::verify {
 
-/// Hashes media frames from any player's copy that matches the manifest.
-class MediaDigests {
+/// Hashes the frames of one media version from any player's copy that matches its manifest.
+class VersionDigests {
  public:
   /// `config` must outlive this object.
-  explicit MediaDigests(const ClusterConfig& config);
+  VersionDigests(const ClusterConfig& config, Manifest manifest);
 
   /// The result is meaningless once `get_error` returns an error.
   std::uint64_t get_digest(MediaPosition position);
@@ -34,12 +35,29 @@ class MediaDigests {
   [[nodiscard]] Result<> read_from_current_player(ChunkId chunk);
 
   const ClusterConfig& config_;
+  Manifest manifest_;
   std::vector<NodeId> players_;
   std::size_t player_index_ = 0;
   std::unique_ptr<ChunkReader> reader_;
   std::unique_ptr<ChunkBuffer> buffer_ = std::make_unique<ChunkBuffer>();
   ChunkLayout layout_;
   std::vector<CachedChunk> cache_;  ///< Direct-mapped; its size is a power of two.
+  std::optional<Error> error_;
+};
+
+/// Hashes the frames of every media version, whose manifest it reads on first use.
+class MediaDigests {
+ public:
+  /// `config` must outlive this object.
+  explicit MediaDigests(const ClusterConfig& config) : config_(config) {}
+
+  /// The result is meaningless once `get_error` returns an error.
+  std::uint64_t get_digest(MediaPosition position);
+  [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
+
+ private:
+  const ClusterConfig& config_;
+  std::map<MediaVersion, VersionDigests> versions_;
   std::optional<Error> error_;
 };
 

@@ -1,5 +1,6 @@
 #include "verify/recording.h"
 
+#include "control/staged_media.h"
 #include "runtime/frame_log_writer.h"
 #include "verify/cluster_files.h"
 #include "verify/evidence_files.h"
@@ -25,7 +26,7 @@ Result<Evidence> read_evidence(const ClusterConfig& config, const VerifyOptions&
 
   const auto history_path = options.history_file.value_or(config.directory / kHistoryFileName);
   if (options.history_file || std::filesystem::exists(history_path)) {
-    auto history = read_history_file(history_path, config.rig);
+    auto history = read_history_file(history_path, load_name_index(config));
     if (!history) return tl::unexpected(history.error());
     evidence.history = std::move(*history);
   }

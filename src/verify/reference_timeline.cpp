@@ -31,7 +31,7 @@ const ExpectedFrame& ReferenceTimeline::compute_frame(ShowFrame frame) {
   if (frame < expected_.frame) restart_show();
   for (; !pending_.empty() && pending_.begin()->first <= frame; pending_.erase(pending_.begin())) {
     const LoggedRequest& logged = interpreter_.get_requests().at(pending_.begin()->second);
-    if (interpreter_.is_executable(logged)) execute_cue(logged);
+    if (interpreter_.is_executable(logged)) execute_request(logged);
   }
   expected_.frame = frame;
   expected_.content_hashes.clear();
@@ -43,6 +43,7 @@ const ExpectedFrame& ReferenceTimeline::compute_frame(ShowFrame frame) {
 
 void ReferenceTimeline::restart_show() {
   expected_ = {};
+  media_ = get_initial_media(evidence_.rig);
   surfaces_.assign(evidence_.rig.surfaces.size(), {});
   pending_.clear();
   for (const auto& [index, logged] : interpreter_.get_requests()) {
@@ -50,18 +51,46 @@ void ReferenceTimeline::restart_show() {
   }
 }
 
-void ReferenceTimeline::execute_cue(const LoggedRequest& logged) {
+void ReferenceTimeline::execute_request(const LoggedRequest& logged) {
   const ShowFrame frame = logged.stamped.assigned_frame;
-  for (const Action& action : std::get<Cue>(logged.stamped.request.command).actions) {
+  const Command& command = logged.stamped.request.command;
+  if (const auto* cue = std::get_if<Cue>(&command)) {
+    execute_cue(*cue, frame);
+  } else {
+    switch_media(std::get<MediaSwitch>(command), frame);
+  }
+  expected_.history_hash = hash_words(
+      std::array{expected_.history_hash, static_cast<std::uint64_t>(logged.position.term.value),
+                 static_cast<std::uint64_t>(logged.position.index.value),
+                 static_cast<std::uint64_t>(frame.value)});
+}
+
+void ReferenceTimeline::execute_cue(const Cue& cue, ShowFrame frame) {
+  for (const Action& action : cue.actions) {
+    if (action.type == ActionType::kPlay && media_.get_frame_count(action.asset) == 0) continue;
     for (const SurfaceId surface : action.surfaces.to_vector()) {
       execute_action(action, frame, surfaces_.at(surface.value).at(action.layer));
     }
   }
   ++expected_.cue_sequence;
-  expected_.history_hash = hash_words(
-      std::array{expected_.history_hash, static_cast<std::uint64_t>(logged.position.term.value),
-                 static_cast<std::uint64_t>(logged.position.index.value),
-                 static_cast<std::uint64_t>(frame.value)});
+}
+
+void ReferenceTimeline::switch_media(const MediaSwitch& media, ShowFrame frame) {
+  for (Layers& layers : surfaces_) {
+    for (std::optional<Layer>& layer : layers) {
+      if (!layer) continue;
+      layer->position = get_media_position(*layer, frame);
+      layer->position_frame = frame;
+      if (media.get_frame_count(layer->asset) == 0) layer.reset();
+    }
+  }
+  media_ = media;
+}
+
+std::int64_t ReferenceTimeline::get_media_position(const Layer& layer, ShowFrame frame) const {
+  const auto frame_count = media_.get_frame_count(layer.asset);
+  const auto position = layer.get_position(frame);
+  return layer.loop ? position % frame_count : std::min(position, frame_count - 1);
 }
 
 void ReferenceTimeline::execute_action(const Action& action, ShowFrame frame,
@@ -100,14 +129,12 @@ std::uint64_t ReferenceTimeline::hash_content(const Layers& layers, ShowFrame fr
   for (std::size_t layer_index = 0; layer_index < kLayerCount; ++layer_index) {
     const auto& layer = layers[layer_index];
     if (!layer || layer->get_opacity(frame) == 0) continue;
-    const auto frame_count = evidence_.rig.assets.at(layer->asset.value).frame_count;
-    const auto position = layer->loop ? layer->get_position(frame) % frame_count
-                                      : std::min(layer->get_position(frame), frame_count - 1);
+    const auto position = get_media_position(*layer, frame);
     words[word_count++] = layer_index;
     words[word_count++] = layer->asset.value;
     words[word_count++] = position;
     words[word_count++] = layer->get_opacity(frame);
-    words[word_count++] = evidence_.get_media_digest({layer->asset, position});
+    words[word_count++] = evidence_.get_media_digest({layer->asset, position, media_.version});
   }
   return hash_words(std::span(words).first(word_count));
 }

@@ -49,7 +49,11 @@ class ReferenceTimeline {
 
   static void execute_action(const Action& action, ShowFrame frame, std::optional<Layer>& layer);
   void restart_show();
-  void execute_cue(const LoggedRequest& logged);
+  void execute_request(const LoggedRequest& logged);
+  void execute_cue(const Cue& cue, ShowFrame frame);
+  void switch_media(const MediaSwitch& media, ShowFrame frame);
+  /// The position of `layer`, wrapped or clamped to its asset in the active version.
+  [[nodiscard]] std::int64_t get_media_position(const Layer& layer, ShowFrame frame) const;
   [[nodiscard]] std::uint64_t hash_content(const Layers& layers, ShowFrame frame) const;
 
   const Evidence& evidence_;
@@ -57,6 +61,7 @@ class ReferenceTimeline {
   /// Released requests after `expected_.frame`, in execution order.
   std::set<std::pair<ShowFrame, LogIndex>> pending_;
   std::vector<Layers> surfaces_;
+  MediaSwitch media_;
   ExpectedFrame expected_;
 };
 

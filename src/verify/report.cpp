@@ -60,6 +60,8 @@ CheckDescription describe_check(Check check) {
       return {4, "assigned_frame_out_of_range"};
     case Check::kRefusedRequestRan:
       return {4, "refused_request_ran"};
+    case Check::kWrongMediaDecision:
+      return {4, "wrong_media_decision"};
     case Check::kAcknowledgedWhileCutOff:
       return {5, "acknowledged_while_cut_off"};
     case Check::kWrongFrameWhileCutOff:

@@ -52,6 +52,7 @@ enum class Check : std::uint8_t {
   kWrongRequestedFrame,
   kAssignedFrameOutOfRange,
   kRefusedRequestRan,
+  kWrongMediaDecision,
   // P5
   kAcknowledgedWhileCutOff,
   kWrongFrameWhileCutOff,

@@ -76,7 +76,7 @@ void TickChecker::finish_recording(LogIndex release_index) {
   for (const auto& [index, logged] : interpreter_.get_requests()) {
     if (!interpreter_.has_run(logged) || logged.has_command<ServiceChange>()) continue;
     last_received_frame = std::max(last_received_frame, logged.stamped.received_frame);
-    if (logged.acknowledged && interpreter_.is_executable(logged) &&
+    if (logged.acknowledged && logged.has_command<Cue>() && interpreter_.is_executable(logged) &&
         logged.stamped.assigned_frame <= *last_presented_tick_) {
       ++report_.cues.observed_count;
     }

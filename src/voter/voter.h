@@ -27,6 +27,9 @@ class Voter final : public Node {
   void force_recovery();
 
   [[nodiscard]] ClusterStatus get_status() const;
+  [[nodiscard]] MediaVersion get_media_version() const {
+    return ledger_.get_state().get_media().version;
+  }
   /// True after a failed write. The host must end the process.
   [[nodiscard]] bool has_failed() const;
 

@@ -7,6 +7,7 @@
 namespace cuelock {
 namespace {
 
+using testing::HasSubstr;
 using testing::StartsWith;
 
 TEST(ReportFormat, ReportsDeferralsSkippedSurfacesAndRefusals) {
@@ -40,6 +41,19 @@ TEST(ReportFormat, PrintsSurfacesThenSummaryThenAlarms) {
                          "Source      voter-0 (follower)\n"
                          "\n"
                          "ALARM no_standby: No standby is ready for surface-1."));
+}
+
+TEST(ReportFormat, ShowsVerificationProgress) {
+  const auto rig = make_control_rig();
+  auto status = make_healthy_status(rig);
+  status.players = {{rig.get_player(SurfaceId(0), 0),
+                     {.verified_bytes = 3, .total_bytes = 4, .remaining_time = 1s}},
+                    {rig.get_player(SurfaceId(0), 1),
+                     {.verified_bytes = 1, .total_bytes = 4, .remaining_time = 2500ms}}};
+  EXPECT_THAT(format_status(status, NodeId(0), rig),
+              HasSubstr("Verifying   surface-0-b (25%, 3 s left) and 1 more\n"));
+  EXPECT_THAT(format_media_status(status, rig), HasSubstr("verifying  75%, 1 s left"));
+  EXPECT_THAT(format_media_status(status, rig), HasSubstr("surface-47-b  no report\n"));
 }
 
 }  // namespace

@@ -27,7 +27,9 @@ TEST(ReplyJson, EncodesAnAcknowledgement) {
 
 TEST(ReplyJson, UsesStatus503ExactlyForRefusalsThatAreNotFinal) {
   for (int value = 1; value <= static_cast<int>(RefusalReason::kOverloaded); ++value) {
-    const auto reply = make_refusal(static_cast<RefusalReason>(value));
+    const auto reason = static_cast<RefusalReason>(value);
+    if (reason > RefusalReason::kMediaSwitchRefused && reason < RefusalReason::kNoQuorum) continue;
+    const auto reply = make_refusal(reason);
     const auto json = encode_reply("a", reply, kRig);
     EXPECT_EQ(json.at("final"), is_final(reply.reason));
     EXPECT_EQ(get_http_status(reply) / 100 == 4, is_final(reply.reason));
@@ -59,6 +61,15 @@ TEST(ReplyJson, NamesUnconfirmedSurfaces) {
 TEST(ReplyJson, DecodesARefusalByTheServerAsAnError) {
   const auto json = encode_refusal("invalid_request", "layer is 99", true);
   EXPECT_EQ(get_error_message(decode_reply(json, kNames)), "layer is 99");
+}
+
+TEST(ReplyJson, NamesPlayersWithoutTheMediaVersion) {
+  auto reply = make_refusal(RefusalReason::kMediaMissing);
+  reply.failed_players = {kRig.get_player(SurfaceId(0), 1), kRig.get_player(SurfaceId(9), 0)};
+  const auto json = encode_reply("a", reply, kRig);
+  EXPECT_EQ(json.at("players_without_media").at(1), "surface-9-a");
+  EXPECT_THAT(explain_reply(reply, kRig), HasSubstr("surface-0-b, surface-9-a"));
+  EXPECT_EQ(decode_reply(json, kNames), reply);
 }
 
 }  // namespace

@@ -32,6 +32,7 @@ TEST_F(StatusJson, EncodesAHealthyCluster) {
       "clock_error_ns": 0, "term": 0, "last_index": 0, "release_index": 0,
       "frame_log_failing": false, "state": "follower", "standing": "admitted",
       "healthy_voters": ["voter-0", "voter-1", "voter-2"], "alarms": [],
+      "media_version": null, "previous_media_version": null, "players": [],
       "surfaces": [{"name": "surface-0", "epoch": 1, "on_air": "surface-0-a",
                     "standby": "surface-0-b", "takeover_frame": 0, "dark": false,
                     "in_service": true, "content_differs": false}]})")
@@ -100,6 +101,26 @@ TEST_F(StatusJson, SuppressesSurfaceAlarmsWithoutTheSink) {
               ElementsAre(match_alarm("sink_unreachable", "voter-0")));
   EXPECT_THAT(list_alarms(status, rig.get_sink(), rig),
               ElementsAre(match_alarm("sink_not_presenting", "voters")));
+}
+
+TEST_F(StatusJson, ReportsMediaProgressAndAlarms) {
+  const MediaVersion version(0xabc);
+  status.media_version = version;
+  status.previous_media_version = MediaVersion(5);
+  status.players = {
+      {rig.get_player(SurfaceId(0), 0),
+       {version, MediaPhase::kVerifying, 25, 100, 1, 0, 3s, {version}}},
+      {rig.get_player(SurfaceId(0), 1), {version, MediaPhase::kMissing}},
+      {rig.get_player(SurfaceId(1), 0), {version, MediaPhase::kRepairing, 0, 100, 0, 2}}};
+  const auto json = encode_status(status, voter, rig);
+  EXPECT_EQ(json.at("media_version"), "0000000000000abc");
+  EXPECT_EQ(json.at("players").at(0).at("progress"), 0.25);
+  const auto decoded = decode_status(json, NameIndex(rig)).value();
+  EXPECT_EQ(decoded.players, status.players);
+  EXPECT_EQ(decoded.previous_media_version, MediaVersion(5));
+  EXPECT_THAT(list_alarms(status, voter, rig),
+              ElementsAre(match_alarm("media_missing", "surface-0-b"),
+                          match_alarm("media_damaged", "surface-1-a")));
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ class EvidenceFiles : public VerifierFixture {
  protected:
   std::string get_history_error(std::string_view text) {
     write_file(path, text);
-    const auto result = read_history_file(path, rig);
+    const auto result = read_history_file(path, NameIndex(rig));
     return result ? "" : result.error().message;
   }
 
@@ -31,7 +31,7 @@ class EvidenceFiles : public VerifierFixture {
 TEST_F(EvidenceFiles, RoundTripsAHistory) {
   append_released_cue("unanswered \"\n", 200, 138);
   ASSERT_TRUE(write_history_file(path, history, rig));
-  EXPECT_TRUE(read_history_file(path, rig).value() == history);
+  EXPECT_TRUE(read_history_file(path, NameIndex(rig)).value() == history);
 }
 
 TEST_F(EvidenceFiles, RoundTripsStalls) {

@@ -23,6 +23,12 @@ class ReferenceTimelineTest : public testing::Test {
         StampedRequest{.request = {.command = Cue{{action}}}, .assigned_frame = ShowFrame(frame)});
   }
 
+  void add_media_switch(int frame, std::int64_t frame_count) {
+    const MediaSwitch media{MediaVersion(7), {frame_count}, {SurfaceId(0), SurfaceId(1)}};
+    operations_.emplace_back(
+        StampedRequest{.request = {.command = media}, .assigned_frame = ShowFrame(frame)});
+  }
+
   void expect_layers(int frame, const std::vector<VisibleLayer>& layers) {
     const Evidence evidence{SampleShow::make_rig(), {}, SampleShow::compute_fake_digest};
     const Log log = SampleShow::make_log(operations_);
@@ -82,6 +88,25 @@ TEST_F(ReferenceTimelineTest, OrdersCuesByFrameAndThenByIndex) {
   add_cue(12, {.type = ActionType::kSeek, .position_frames = 4});
   add_cue(10, {.type = ActionType::kPlay});
   expect_layers(12, {{4}});
+}
+
+TEST_F(ReferenceTimelineTest, ContinuesFromTheWrappedOrHeldPositionAfterAMediaSwitch) {
+  add_cue(10, {.type = ActionType::kPlay});
+  add_cue(10, {.layer = 5, .loop = true});
+  add_media_switch(23, 50);
+  add_media_switch(26, 4);
+  expect_layers(25, {{11}, {.position = 5, .layer = 5}});
+  expect_layers(26, {{3}, {.position = 2, .layer = 5}});
+}
+
+TEST_F(ReferenceTimelineTest, EmptiesLayersAndIgnoresPlaysOfARemovedAsset) {
+  add_cue(10, {.type = ActionType::kPlay});
+  add_cue(13, {.layer = 5});
+  add_media_switch(12, 0);
+  add_media_switch(14, 10);
+  expect_layers(11, {{1}});
+  expect_layers(12, {});
+  expect_layers(15, {});
 }
 
 }  // namespace

@@ -1,0 +1,107 @@
+#include "cli/activation_commands.h"
+
+#include <boost/json/serialize.hpp>
+
+#include "cli/submission.h"
+#include "client/cluster_client.h"
+#include "client/report_format.h"
+#include "client/version_prefix.h"
+#include "config/media_versions.h"
+#include "control/media_json.h"
+
+namespace cuelock {
+namespace {
+
+/// Exceeds the time from the end of staging until a voter has the players' reports of it.
+constexpr Duration kStagingReportTimeout = 3s;
+
+struct ActivationOptions {
+  SubmissionOptions submission;
+  std::optional<std::string> version_prefix;
+};
+
+Result<ExitStatus> submit_media_switch(SubmissionOptions options, MediaVersion version) {
+  options.fields["media_version"] = format_media_version(version);
+  if (!options.json) fmt::print("Activating version {}.\n", format_media_version(version));
+  return submit_fields(options);
+}
+
+Result<ExitStatus> run_activate(const ActivationOptions& options) {
+  const auto config = load_cluster_config(options.submission.directory);
+  if (!config) return tl::unexpected(config.error());
+  const auto versions = list_media_versions(*config);
+  if (!options.version_prefix && versions.size() == 1) {
+    return make_error("no version is staged on this machine; run `cuelock media stage DIR`");
+  }
+  const auto version = options.version_prefix
+                           ? resolve_version_prefix(*options.version_prefix, versions)
+                           : versions.back();
+  if (!version) return tl::unexpected(version.error());
+
+  const auto has_version = [&](const PlayerMedia& media) {
+    return std::ranges::count(media.status.staged_versions, *version) != 0;
+  };
+  // After a timeout the request is still sent, so that the refusal names the players.
+  std::ignore = ClusterClient(*config).wait_until(
+      [&](const ClusterStatus& status) {
+        return !status.players.empty() && std::ranges::all_of(status.players, has_version);
+      },
+      kStagingReportTimeout);
+  return submit_media_switch(options.submission, *version);
+}
+
+/// Calls `handle_status` with the cluster's status and rig, unless no node answers.
+Result<ExitStatus> run_with_status(const SubmissionOptions& options, const auto& handle_status) {
+  const auto config = load_cluster_config(options.directory);
+  if (!config) return tl::unexpected(config.error());
+  const auto report = ClusterClient(*config).get_status();
+  if (report) return handle_status(report->status, config->rig);
+  print_error(report.error().message);
+  return ExitStatus::kFailure;
+}
+
+Result<ExitStatus> run_rollback(const SubmissionOptions& options) {
+  return run_with_status(options, [&](const ClusterStatus& status, const Rig& /*rig*/) {
+    if (status.previous_media_version != MediaVersion()) {
+      return submit_media_switch(options, status.previous_media_version);
+    }
+    print_error(status.leader ? "no other media version has been active"
+                              : "the previous media version is unknown without a leader");
+    return Result<ExitStatus>(ExitStatus::kFailure);
+  });
+}
+
+Result<ExitStatus> run_media_status(const SubmissionOptions& options) {
+  return run_with_status(options, [&](const ClusterStatus& status, const Rig& rig) {
+    fmt::print("{}", options.json ? serialize(encode_media_fields(status, rig)) + "\n"
+                                  : format_media_status(status, rig));
+    return ExitStatus::kSuccess;
+  });
+}
+
+}  // namespace
+
+void add_activation_commands(CLI::App& media) {
+  auto options = std::make_shared<ActivationOptions>();
+  CLI::App& activate =
+      add_command(media, "activate", "Switch every surface to a staged version on one frame",
+                  [options] { return run_activate(*options); });
+  activate
+      .add_option_function<std::string>(
+          "VERSION", [options](const std::string& prefix) { options->version_prefix = prefix; },
+          "A version or a unique prefix (default: the newest staged on this machine)")
+      ->type_name("");
+  add_submission_options(activate, options->submission);
+
+  CLI::App& rollback = add_command(media, "rollback", "Activate the previously active version",
+                                   [options] { return run_rollback(options->submission); });
+  add_submission_options(rollback, options->submission);
+
+  CLI::App& status =
+      add_command(media, "status", "Show each player's versions and verification progress",
+                  [options] { return run_media_status(options->submission); });
+  add_cluster_option(status, options->submission.directory);
+  add_json_flag(status, options->submission.json);
+}
+
+}  // namespace cuelock
