@@ -81,4 +81,6 @@ opened. With `O_DIRECT` this needs a volatile disk cache, so only the simulated 
   durable before the first sync.
 - **Two processes shared an epoch** (seed 2045541). The sink ran past the voters' clock limit while
   they were down, then lost power and disk, and its successor restarted at that limit. No node can
-  know the true time then, so a sink without any state now starts a new era an hour later.
+  know the true time then, so a sink without its marker now starts a new era 5 minutes later. A first
+  version added an hour, and only for an empty disk: it skipped scheduled cues, and seed 3081031 of
+  the next 100,000 still repeated an epoch. A longer outage of the voters remains a documented limit.

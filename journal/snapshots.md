@@ -37,5 +37,7 @@ The rejected options were not built.
   log from the voters. One case remains that the full log on every player used to cover: the sink has
   lost its disk, no voter is reachable, and a player restarts without a partner. Covering it would
   need every player to evaluate every surface. The simulator's blank-tick check is therefore *weaker*
-  in exactly that case: a player is exempt while the sink lacks the entries that it asks for. A new
-  check requires the backfill to finish once the faults end.
+  in that case. A second review rejected the first exemption, which ignored reachable voters and
+  partners; it now ends 1 s after either is available, and the backfill has the same deadline.
+- Scheduled cues had no limit, so valid requests could have made a snapshot of any size. The review
+  found it; `schedule_full` bounds it.

@@ -111,7 +111,7 @@ void SimulatedDisk::load_synced_log() {
 void SimulatedDisk::handle_process_exit() {
   if (write_state_ == WriteState::kInProgress) {
     auto& write = unsynced_writes_.back();
-    if (std::exchange(write.sets_aside_later_segments, false) && random_.draw_chance(50)) {
+    if (std::exchange(write.orphans_later_segments, false) && random_.draw_chance(50)) {
       // The process ends after the sync, with only some of the later segments renamed.
       std::erase_if(synced_segments_.files, [&](const auto& file) {
         return file.first > write.address.segment && random_.draw_chance(50);

@@ -43,6 +43,7 @@ GlobalTime TimingChecker::get_player_fault_end(NodeId player) const {
 
 void TimingChecker::observe_tick(const ClosedTick& tick) {
   const auto now = last_tick_time_ = cluster_.get_time();
+  if (sink_lacks_prefix_) check_backfill(tick);
   SurfaceSet presented;
   for (const auto& judged : tick.records) {
     if (judged.verdict == Verdict::kPresented) presented.insert(rig_.get_surface(judged.player));
@@ -57,6 +58,34 @@ void TimingChecker::observe_tick(const ClosedTick& tick) {
                       rig_.get_node_name(player));
     }
   }
+}
+
+bool TimingChecker::is_steady_source(NodeId source, NodeId node) const {
+  return std::max({cluster_.get_host(source).get_process_fault_end(),
+                   cluster_.get_host(node).get_process_fault_end(),
+                   cluster_.get_network().get_fault_end(source, node),
+                   behind_times_[source.value]}) +
+             kRecoveryTimeout <=
+         cluster_.get_time();
+}
+
+bool TimingChecker::can_fetch_from_voter(NodeId node) const {
+  return std::ranges::any_of(cluster_.get_voters(),
+                             [&](NodeId voter) { return is_steady_source(voter, node); });
+}
+
+void TimingChecker::check_backfill(const ClosedTick& tick) {
+  auto behind = rig_.list_nodes(Role::kPlayer);
+  for (const auto& judged : tick.records) {
+    if (judged.verdict <= Verdict::kStandby) std::erase(behind, judged.player);
+  }
+  for (const auto voter : cluster_.get_voters()) {
+    if (!cluster_.get_host(voter).get_disk().get_synced_log().log.contains(sink_snapshot_position_))
+      behind.push_back(voter);
+  }
+  for (const auto node : behind) behind_times_[node.value] = cluster_.get_time();
+  if (can_fetch_from_voter(rig_.get_sink()))
+    throw Violation("the sink lacks old entries although a voter has them");
 }
 
 void TimingChecker::observe_event(NodeId node, std::string_view name) {
@@ -85,14 +114,18 @@ void TimingChecker::observe_sink_start(bool has_marker) {
 }
 
 void TimingChecker::observe_message(NodeId sender, NodeId destination, const Message& message,
-                                    std::optional<GlobalTime> /*arrival*/) {
-  if (destination == rig_.get_sink()) {
-    if (const auto* snapshot = std::get_if<Snapshot>(&message))
-      sink_snapshot_position_ = std::max(sink_snapshot_position_, snapshot->position);
-    const auto* fetch = std::get_if<FetchRequest>(&message);
-    if (fetch != nullptr && sink_lacks_prefix_ &&
-        fetch->positions.front() < sink_snapshot_position_)
-      unserved_times_[sender.value] = cluster_.get_time();
+                                    std::optional<GlobalTime> arrival) {
+  if (const auto* fetch = std::get_if<FetchRequest>(&message);
+      fetch != nullptr && sink_lacks_prefix_ && destination == rig_.get_sink() &&
+      rig_.get_role(sender) == Role::kPlayer &&
+      fetch->positions.front() < sink_snapshot_position_ && !can_fetch_from_voter(sender) &&
+      !is_steady_source(rig_.get_partner(sender), sender)) {
+    unserved_times_[sender.value] = cluster_.get_time();
+  }
+  if (const auto* snapshot = std::get_if<Snapshot>(&message);
+      snapshot != nullptr && destination == rig_.get_sink() && arrival &&
+      last_tick_time_ < cluster_.get_host(destination).get_pause_end()) {
+    sink_snapshot_position_ = std::max(sink_snapshot_position_, snapshot->position);
   }
   const auto* request = std::get_if<AppendRequest>(&message);
   if (request == nullptr || request->term < leader_term_) return;
@@ -143,11 +176,11 @@ void TimingChecker::observe_reply(const Attempt& attempt) {
   }
   if (first_attempts_.at(attempt.request.request_id) == attempt.id &&
       std::holds_alternative<Cue>(attempt.request.command)) {
-    check_punctuality(attempt);
+    check_cue_deadline(attempt);
   }
 }
 
-void TimingChecker::check_punctuality(const Attempt& attempt) const {
+void TimingChecker::check_cue_deadline(const Attempt& attempt) const {
   const auto& reply = *attempt.reply;
   if (reply.reason == RefusalReason::kUnknownAsset) return;  // The verifier checks this refusal.
   const auto due_frame =

@@ -33,9 +33,14 @@ class TimingChecker final : public Observer {
 
  private:
   void schedule_readiness_check();
-  void check_punctuality(const Attempt& attempt) const;
+  void check_backfill(const ClosedTick& tick);
+  void check_cue_deadline(const Attempt& attempt) const;
   /// The end of the last fault of `player`, its media or its link to the sink.
   [[nodiscard]] GlobalTime get_player_fault_end(NodeId player) const;
+  /// Whether `source` has been running and connected to `node` for kRecoveryTimeout.
+  [[nodiscard]] bool is_steady_source(NodeId source, NodeId node) const;
+  /// Whether such a voter has stored the entries that the sink lacks.
+  [[nodiscard]] bool can_fetch_from_voter(NodeId node) const;
   /// From when the voters, their disks and the links between them count as free of faults.
   [[nodiscard]] GlobalTime get_voter_recovery_time() const;
 
@@ -43,9 +48,12 @@ class TimingChecker final : public Observer {
   const Rig& rig_;
   GlobalTime last_tick_time_;
   GlobalTime last_presentation_time_;
-  /// The highest snapshot sent to the running sink, and whether its log now starts at one.
+  /// The highest snapshot that reached the sink before it presented, and whether its log starts at
+  /// one.
   LogPosition sink_snapshot_position_;
   bool sink_lacks_prefix_ = false;
+  /// The last tick at which each voter lacked that position, or each player a good record.
+  std::vector<GlobalTime> behind_times_ = std::vector<GlobalTime>(rig_.get_node_count());
   /// When each player last asked the sink for entries that the sink lacked for that reason.
   std::vector<GlobalTime> unserved_times_ = std::vector<GlobalTime>(rig_.get_node_count());
   Term leader_term_;

@@ -7,17 +7,15 @@ constexpr Duration kProbeInterval = 20ms;
 /// How long to collect replies after the first. A marker already rules out a step back.
 constexpr Duration kMarkedCollectionTime = 5ms;
 constexpr Duration kCollectionTime = 100ms;
-/// How long a sink that then lost its state may have presented without any voter's knowledge.
-constexpr Duration kLostStateMargin = 1h;
+/// How long a sink may have presented without any voter's knowledge before it lost its marker and
+/// its latest limit. A reboot of the rig takes about as long, so few scheduled cues are skipped.
+constexpr Duration kLostStateMargin = 5min;
 
 }  // namespace
 
 ReferenceClock::ReferenceClock(NodeContext& context, ClockBound stored_bound,
                                std::optional<ShowTime> marked_time)
-    : context_(context),
-      bound_(stored_bound),
-      marked_time_(marked_time),
-      has_lost_state_(!marked_time && stored_bound.limit == ShowTime()) {}
+    : context_(context), bound_(stored_bound), marked_time_(marked_time) {}
 
 void ReferenceClock::answer_probe(const Origin& origin, const ClockProbe& probe) {
   if (!running_) return;
@@ -69,7 +67,7 @@ std::optional<ShowTime> ReferenceClock::choose_start_time() {
   if (!marked_time_ && answered_voters_.count() <= context_.rig.voter_count / 2) {
     return std::nullopt;
   }
-  if (!best_sample_ && has_lost_state_ && bound_.limit > ShowTime())
+  if (!best_sample_ && !marked_time_ && bound_.limit > ShowTime())
     return bound_.limit + kLostStateMargin;
   return std::max(
       marked_time_.value_or(ShowTime()),

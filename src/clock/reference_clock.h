@@ -39,8 +39,7 @@ class ReferenceClock {
   NodeContext& context_;
   ClockBound bound_;
   std::optional<ShowTime> marked_time_;
-  /// The sink has neither a marker nor a stored limit.
-  bool has_lost_state_;
+
   bool running_ = false;
   Duration offset_{};
 

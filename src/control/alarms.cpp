@@ -50,6 +50,10 @@ void add_surface_alarms(const ClusterStatus& status, const Rig& rig, std::vector
       "No player is working for {}. Cues that address a dark surface are refused. Restart the "
       "players or run `cuelock surface disable NAME`.");
   add_alarm(
+      "surface_blocks_cues", [](const auto& surface) { return surface.blocks_cues; },
+      "All cues are waiting for {}, where no player receives them or can load their media. Check "
+      "the players or run `cuelock surface disable NAME`.");
+  add_alarm(
       "content_differs", [](const auto& surface) { return surface.content_differs; },
       "The players of {} render different content, so a takeover would be visible. Compare their "
       "media files.");

@@ -48,6 +48,9 @@ constexpr auto kReasons = std::to_array<ReasonDescription>({
     {RefusalReason::kMediaSwitchRefused, "media_switch_refused", 409,
      "The request followed a media activation that was then refused. Check `cuelock media status`, "
      "then send the request with a new request_id."},
+    {RefusalReason::kScheduleFull, "schedule_full", 409,
+     "Too many actions are scheduled for future frames. Cancel some cues or wait until they have "
+     "run, then send the cue with a new request_id."},
     {RefusalReason::kNoQuorum, "no_quorum", 503,
      "This voter cannot reach a leader. Retry on another voter with the same request_id."},
     {RefusalReason::kSinkUnavailable, "sink_unavailable", 503,

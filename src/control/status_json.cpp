@@ -36,7 +36,8 @@ boost::json::array encode_surface_statuses(const ClusterStatus& status, const Ri
                     {"takeover_frame", surface.takeover_frame.value},
                     {"dark", surface.dark},
                     {"in_service", !status.out_of_service.contains(id)},
-                    {"content_differs", surface.content_differs}});
+                    {"content_differs", surface.content_differs},
+                    {"blocks_cues", surface.blocks_cues}});
   }
   return json;
 }
@@ -58,7 +59,8 @@ void read_surface_statuses(ObjectReader& status_reader, const NameIndex& names,
                       .on_air = read_node(reader, "on_air", names),
                       .standby = read_node(reader, "standby", names),
                       .dark = reader.read_boolean("dark"),
-                      .content_differs = reader.read_boolean("content_differs")});
+                      .content_differs = reader.read_boolean("content_differs"),
+                      .blocks_cues = reader.read_boolean("blocks_cues")});
   });
   if (const auto surface_count = names.get_rig().surfaces.size(); id.value != surface_count) {
     status_reader.record_error(

@@ -3,6 +3,7 @@
 #include "config/media_versions.h"
 #include "media/simulated_renderer.h"
 #include "player/player.h"
+#include "runtime/scheduling.h"
 #include "system/clock.h"
 #include "transfer/media_supervisor.h"
 
@@ -30,14 +31,18 @@ class MeasuredRenderer final : public Renderer {
 
 Result<> run_player(const ClusterConfig& config, NodeId id, std::span<const sockaddr_in> addresses,
                     EventLoop& loop, Duration& decode_cpu_time) {
+  // Calibration must not delay the running players of this host, which have the same priority.
+  set_thread_priority(Priority::kNormal);
+  MeasuredRenderer renderer(std::chrono::microseconds(config.decode_us), decode_cpu_time);
   auto reader = open_media_version(config, id, config.rig.media_version);
   if (!reader) return tl::unexpected(reader.error());
   MediaLibrary library(*std::move(reader));
   const HostBudget budget(config.get_budget_path());
+  set_thread_priority(Priority::kPlayer);
   MediaSupervisor supervisor(config, id, make_peer_network(config, id, addresses), budget, library,
                              loop.make_waker());
   MediaCache media(library, supervisor.make_cache_callbacks());
-  MeasuredRenderer renderer(std::chrono::microseconds(config.decode_us), decode_cpu_time);
+
   Player player(loop.get_context(), media, renderer);
   loop.run_steps(player, [&] {
     media.begin_poll(loop.get_context().now);

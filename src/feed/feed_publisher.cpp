@@ -5,6 +5,7 @@ namespace {
 
 /// Lets subscribers empty their socket buffers between the trains of a large batch.
 constexpr Duration kTrainInterval = 500us;
+constexpr std::int64_t kMaxUntimedBacklog = 256;
 
 }  // namespace
 
@@ -30,7 +31,9 @@ void FeedPublisher::publish_entries(VoterSet healthy_voters, bool is_leader, Log
     published_ = log_.get_position(log_.contains(release) ? release.index : commit_index);
   }
   // Untimed entries wait for the next timed one, because each push wakes every player.
-  const auto target = log_.find_last_timed(published_.index, log_.get_last_index());
+  auto target = log_.find_last_timed(published_.index, log_.get_last_index());
+  if (!target && log_.get_last_index() - published_.index >= kMaxUntimedBacklog)
+    target = log_.get_last_position();
   if (!target) return;
   if (!healthy_voters[context_.id.value]) {
     published_ = *target;

@@ -9,6 +9,13 @@ namespace {
 constexpr Duration kMessageInterval = 100us;
 constexpr Duration kBurstDuration = 10ms;
 
+std::int64_t count_extra_datagrams(const Snapshot& snapshot) {
+  constexpr std::int64_t kElementsPerDatagram = 64;
+  auto element_count = std::ssize(snapshot.state.media.frame_counts);
+  for (const auto& cue : snapshot.scheduled_cues) element_count += 1 + std::ssize(cue.actions);
+  return element_count / kElementsPerDatagram;
+}
+
 }  // namespace
 
 void FeedServer::serve_fetch(NodeId requester, const FetchRequest& request, LogPosition release) {
@@ -17,6 +24,7 @@ void FeedServer::serve_fetch(NodeId requester, const FetchRequest& request, LogP
   if (reserved_until > context_.now + kBurstDuration && requester != context_.rig.get_sink())
     return;
 
+  reserved_until = std::max(reserved_until, context_.now);
   const auto target = log_.get_last_position();
   LogIndex after;
   for (const auto position : request.positions) {
@@ -29,8 +37,7 @@ void FeedServer::serve_fetch(NodeId requester, const FetchRequest& request, LogP
   after = send_snapshot(requester, after);
   if (after < log_.get_base().index) return;
   send_train(context_, {&requester, 1}, log_, after, target, release);
-  reserved_until = std::max(reserved_until, context_.now) +
-                   kMessageInterval * (std::ssize(context_.outbox) - previous_count);
+  reserved_until += kMessageInterval * (std::ssize(context_.outbox) - previous_count);
 }
 
 LogIndex FeedServer::send_snapshot(NodeId requester, LogIndex after) {
@@ -43,6 +50,7 @@ LogIndex FeedServer::send_snapshot(NodeId requester, LogIndex after) {
     return after;
   auto snapshot = snapshots_.make_snapshot(requester);
   if (!snapshot) return after;
+  reserved_until_.at(requester) += kMessageInterval * count_extra_datagrams(*snapshot);
   context_.send_message(requester, *std::move(snapshot));
   return position.index;
 }

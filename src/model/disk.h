@@ -52,7 +52,7 @@ struct LogWrite {
   std::string blocks;
   /// Removes every later segment from the log, but only after `blocks` are durable: until then,
   /// those segments are the evidence of damage. Allowed only in the first write of a process.
-  bool sets_aside_later_segments = false;
+  bool orphans_later_segments = false;
 };
 
 /// Three integers in memory-backed storage outside the data directory. A marker survives a restart

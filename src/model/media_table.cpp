@@ -6,11 +6,14 @@ namespace cuelock {
 namespace {
 
 constexpr Duration kReportTimeout = 4 * kMediaReportInterval;
+constexpr Duration kMaxReportGap = kMediaReportInterval * 3 / 2;
 constexpr std::size_t kPagePlayerCount = 10;
 
 }  // namespace
 
 void MediaTable::merge_report(const MediaReport& report) {
+  if (context_.now - last_report_time_ > kMaxReportGap) first_report_time_ = context_.now;
+  last_report_time_ = context_.now;
   for (const auto& [player, status] : report.players)
     rows_.at(player.value) = {status, context_.now};
 }
@@ -46,6 +49,11 @@ std::vector<NodeId> MediaTable::list_players_without(MediaVersion version,
     }
   }
   return players;
+}
+
+bool MediaTable::is_complete() const {
+  return context_.now - last_report_time_ <= kMaxReportGap &&
+         context_.now - first_report_time_ > kMaxReportGap;
 }
 
 bool MediaTable::is_running(NodeId player) const {

@@ -21,6 +21,8 @@ class MediaTable {
   /// Sends the table to the voters, in pages that each fit a datagram.
   void send_to_voters() const;
 
+  /// True once reports have arrived for long enough that an absent player is not running.
+  [[nodiscard]] bool is_complete() const;
   /// The players that have reported recently.
   [[nodiscard]] std::vector<PlayerMedia> list_players() const;
   /// The players of `surfaces` that are running without `version`, or whose partner is not running
@@ -37,6 +39,9 @@ class MediaTable {
   [[nodiscard]] bool is_running(NodeId player) const;
 
   NodeContext& context_;
+  /// The first and the last of an uninterrupted series of reports.
+  LocalTime first_report_time_ = kDistantFuture;
+  LocalTime last_report_time_ = kDistantPast;
   std::vector<Row> rows_;  ///< Indexed by NodeId.
 };
 

@@ -21,6 +21,7 @@ enum class RefusalReason : std::uint8_t {
   kMediaMissing = 6,        ///< See Reply::failed_players.
   kUnknownAsset = 7,        ///< The active media version lacks an asset that the cue plays.
   kMediaSwitchRefused = 8,  ///< The request followed a media switch that was then refused.
+  kScheduleFull = 9,        ///< Too many actions are scheduled for future frames.
                             // Not final: decided by one voter before it forwarded the request.
   kNoQuorum = 128,
   kSinkUnavailable = 129,

@@ -31,6 +31,8 @@ struct SurfaceStatus {
   bool dark = false;
   /// Both players sent good records with different content hashes on the last tick.
   bool content_differs = false;
+  /// No player holds the committed cues, so none can be released on any surface.
+  bool blocks_cues = false;
 
   /// Whether `player` is the one that is woken to hold and confirm cues for this surface.
   [[nodiscard]] bool is_responder(NodeId player) const { return on_air.value_or(player) == player; }

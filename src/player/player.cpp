@@ -83,6 +83,7 @@ void Player::poll() {
   report_progress(frame);
   if (const auto* estimate = clock_.get_estimate(); estimate != nullptr && caught_up_) {
     render_frame(frame);
+    if (std::exchange(compacted_frame_, frame) != frame) feed_.compact_log(release_);
     context_.wake_at(estimate->to_local_time(context_.rig.get_render_start(frame + 1)));
   }
 }
@@ -107,7 +108,7 @@ void Player::render_frame(ShowFrame frame) {
     prefetch_layers(state, frame, media_);
     if (!content_hash) return;
     check_overdue_release(frame);
-    feed_.compact_log(release_);
+
     record_ = {frame, Epoch(), history.cue_sequence, history.hash, *content_hash};
   }
   const auto epoch =

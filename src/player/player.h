@@ -42,6 +42,7 @@ class Player final : public Node {
   LogPosition announced_release_;
   /// Set once those two have been equal. Until then a record could only be a mismatch.
   bool caught_up_ = false;
+  ShowFrame compacted_frame_;
 
   /// The media that upcoming cues still lack, and the log and frame from which it was derived.
   std::vector<MediaNeed> media_needs_;

@@ -17,6 +17,13 @@ namespace cuelock {
 namespace {
 
 constexpr Duration kExitPollInterval = 1ms;
+constexpr std::size_t kChildStackBytes = 64U << 10U;
+/// The sanitizers do not support a child process that shares the parent's memory.
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+constexpr bool kSanitized = true;
+#else
+constexpr bool kSanitized = false;
+#endif
 
 /// Everything that the child needs. It is built before the fork, because the child of a
 /// multithreaded process may make only async-signal-safe calls.
@@ -74,6 +81,25 @@ const char* execute_child(const ChildSetup& setup) {
   return "exec";
 }
 
+int run_child(void* argument) {
+  const auto& setup = *static_cast<const ChildSetup*>(argument);
+  const ChildFailure failure{execute_child(setup), errno};
+  std::ignore = ::write(setup.failure_pipe.get(), &failure, sizeof(failure));
+  ::_exit(EXIT_FAILURE);
+}
+
+/// A fork would write-protect the parent's memory and stall its other threads, so the child shares
+/// it until the exec. Namespaces cannot be entered in that state.
+pid_t start_child(ChildSetup& setup) {
+  if (setup.time_offsets.empty() && !kSanitized) {
+    std::vector<char> stack(kChildStackBytes);
+    return ::clone(run_child, std::to_address(stack.end()), CLONE_VM | CLONE_VFORK | SIGCHLD,
+                   &setup);
+  }
+  const pid_t pid = ::fork();
+  return pid == 0 ? run_child(&setup) : pid;
+}
+
 }  // namespace
 
 pid_t spawn_process(SpawnOptions options) {
@@ -90,13 +116,8 @@ pid_t spawn_process(SpawnOptions options) {
   const FileDescriptor failure_reader(pipe_ends[0]);
   setup.failure_pipe = FileDescriptor(pipe_ends[1]);
 
-  const pid_t pid = check_system_call(::fork(), "fork");
+  const pid_t pid = check_system_call(start_child(setup), "fork");
   ChildFailure failure;
-  if (pid == 0) {
-    failure = {execute_child(setup), errno};
-    std::ignore = ::write(setup.failure_pipe.get(), &failure, sizeof(failure));
-    ::_exit(EXIT_FAILURE);
-  }
 
   // A successful exec closes the last write end, and the read returns 0.
   setup.failure_pipe = FileDescriptor();

@@ -48,6 +48,7 @@ void Ledger::apply_appended(Operation operation) {
 
 RequestRecord& Ledger::add_record(const StampedRequest& stamped) {
   const auto& request = stamped.request;
+  state_.schedule_budget.expire_through(stamped.received_frame);
   return state_.requests[request.request_id] = {
              .fingerprint = compute_fingerprint(request),
              .is_cue = std::holds_alternative<Cue>(request.command),
@@ -80,6 +81,7 @@ void Ledger::apply_operation(StampedRequest& stamped) {
     }
     if (const auto* media = std::get_if<MediaSwitch>(&request.command))
       state_.media_switches[position_.index] = *media;
+    state_.schedule_budget.add_request(position_.index, stamped);
     state_.undecided.push_back({position_, std::move(stamped)});
     return;
   }
@@ -128,7 +130,9 @@ void Ledger::apply_operation(const Outcome& outcome) {
        !undecided.empty() && undecided.front().position.index <= outcome.last_index;
        undecided.pop_front()) {
     const auto index = undecided.front().position.index;
-    auto& record = state_.requests.at(undecided.front().stamped.request.request_id);
+    const auto& stamped = undecided.front().stamped;
+    state_.schedule_budget.remove_cue({stamped.target_frame, stamped.target_index});
+    auto& record = state_.requests.at(stamped.request.request_id);
     record.decision_index = position_.index;
     const auto unconfirmed =
         std::ranges::lower_bound(outcome.unconfirmed_cues, index, {}, &UnconfirmedCue::index);

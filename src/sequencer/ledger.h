@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "model/node.h"
+#include "sequencer/schedule_budget.h"
 
 namespace cuelock {
 
@@ -34,6 +35,7 @@ struct LedgerState {
   LogIndex release_index;
   /// No later cue is stamped before this frame, so immediate cues run in log order.
   ShowFrame minimum_frame;
+  ScheduleBudget schedule_budget;
   SurfaceSet out_of_service;
   /// The part of `out_of_service` that only an operator may return.
   SurfaceSet disabled_by_operator;

@@ -40,7 +40,13 @@ void Sequencer::stamp_batch() {
   const auto inputs = get_stamp_inputs();
   for (auto& received : queued_requests_) {
     if (inputs.ledger.find_request(received.request.request_id) != nullptr) continue;
-    append_operation(stamp_request(std::move(received), inputs));
+    auto operation = stamp_request(std::move(received), inputs);
+    const auto* refused = std::get_if<RefusedRequest>(&operation);
+    // A refusal is final, so it must not rest on reports that have merely not arrived yet.
+    if (refused != nullptr && refused->refusal.reason == RefusalReason::kMediaMissing &&
+        !media_table_.is_complete())
+      continue;
+    append_operation(std::move(operation));
   }
   queued_requests_.clear();
 }
@@ -86,7 +92,8 @@ void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters) {
   stamp_batch();
   if (is_round_open()) check_unreleased_requests();
   if (is_round_open()) {
-    const auto after = std::max(request_.limit.index, request_.reschedule_index - 1);
+    const auto after =
+        std::max(std::exchange(scanned_index_, commit_index), request_.reschedule_index - 1);
     request_.limit = store_.get_log().find_last_timed(after, commit_index).value_or(request_.limit);
   }
   const auto& ledger = ledger_.get_state();

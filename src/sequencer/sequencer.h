@@ -51,6 +51,8 @@ class Sequencer {
   /// The state of the current round, in the form in which the sink receives it.
   ReleaseRequest request_;
   LogIndex release_index_;
+  /// `request_.limit` reflects the committed entries up to here.
+  LogIndex scanned_index_;
   int miss_count_ = 0;
 
   std::int64_t report_sequence_ = 0;

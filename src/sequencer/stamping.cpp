@@ -72,6 +72,8 @@ Operation stamp_request(ReceivedRequest received, const StampInputs& inputs) {
   if (const auto refusal = find_refusal(stamped, stamped.assigned_frame, inputs)) {
     return RefusedRequest{std::move(stamped), *refusal};
   }
+  if (!ledger.schedule_budget.can_accept(request, stamped.received_frame))
+    return RefusedRequest{std::move(stamped), {RefusalReason::kScheduleFull}};
   if (const auto refusal = find_media_refusal(stamped, inputs)) {
     return RefusedRequest{std::move(stamped), *refusal};
   }

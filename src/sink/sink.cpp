@@ -207,7 +207,7 @@ void Sink::report_to_voters() {
     context_.multicast_message(
         context_.rig.list_nodes(Role::kVoter),
         SinkStatus{release, std::max(request.round.term, log_.get_last_position().term),
-                   presenting_, recorder_.is_failing(), switcher_.get_statuses(),
+                   presenting_, recorder_.is_failing(), announcer_.get_surface_statuses(),
                    clock_.to_show_time(context_.now)});
   }
 }
@@ -220,7 +220,7 @@ ClusterStatus Sink::get_status() const {
                        .last_index = log_.get_last_index(),
                        .release_index = store_.get_release().index,
                        .out_of_service = request.out_of_service,
-                       .surfaces = switcher_.get_statuses(),
+                       .surfaces = announcer_.get_surface_statuses(),
                        .media_version = timeline_.get_state().media.version,
                        .players = media_table_.list_players()};
   if (clock_.is_running()) status.show_frame = get_frame_at(context_.now);

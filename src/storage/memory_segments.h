@@ -32,7 +32,7 @@ struct MemorySegments final : SegmentReader {
 
   void apply_write(const LogWrite& write) {
     write_bytes(write.address, write.blocks);
-    if (write.sets_aside_later_segments) {
+    if (write.orphans_later_segments) {
       files.erase(files.upper_bound(write.address.segment), files.end());
     }
   }

@@ -71,7 +71,7 @@ void WriteAheadLog::start_write() {
   if (const auto end_offset = std::exchange(damage_end_offset_, std::nullopt)) {
     const auto offset = write.address.offset;
     write.blocks.resize(std::max(offset + write.blocks.size(), *end_offset) - offset);
-    write.sets_aside_later_segments = true;
+    write.orphans_later_segments = true;
   }
   in_progress_ = {hard_state_, last_index, tail};
   write_start_ = context_.now;

@@ -56,7 +56,8 @@ CUELOCK_MAP_FIELDS(ReleaseRequest, leader, round, sink_incarnation, reschedule_i
                    decided_index, out_of_service, healthy_voters, sequence)
 CUELOCK_MAP_FIELDS(ReleaseReport, round, sink_incarnation, clock_era, presenting, release, outcome,
                    dark_surfaces, sequence)
-CUELOCK_MAP_FIELDS(SurfaceStatus, epoch, takeover_frame, on_air, standby, dark, content_differs)
+CUELOCK_MAP_FIELDS(SurfaceStatus, epoch, takeover_frame, on_air, standby, dark, content_differs,
+                   blocks_cues)
 CUELOCK_MAP_FIELDS(SinkStatus, release, term, presenting, frame_log_failing, surfaces, sent_at)
 CUELOCK_MAP_FIELDS(FeedUpdate, slice, target, release, continued)
 CUELOCK_MAP_FIELDS(FetchRequest, positions)

@@ -54,7 +54,7 @@ class SecureChannel {
   struct ReplayWindow {
     std::uint64_t highest_counter = 0;
     /// Bit i is set if counter `highest_counter - i` was accepted.
-    std::bitset<256> accepted;
+    std::bitset<1024> accepted;
 
     bool accept_counter(std::uint64_t counter);
   };

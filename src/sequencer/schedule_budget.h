@@ -1,0 +1,24 @@
+#pragma once
+
+#include <map>
+
+#include "model/operation.h"
+#include "model/playback_state.h"
+
+namespace cuelock {
+
+/// Bounds the cues that wait for a future frame, and with them each node's memory and the size of
+/// a snapshot. A cue counts until the frame that it was first stamped with.
+class ScheduleBudget {
+ public:
+  [[nodiscard]] bool can_accept(const Request& request, ShowFrame frame) const;
+  void add_request(LogIndex index, const StampedRequest& stamped);
+  void remove_cue(CueKey key);
+  void expire_through(ShowFrame frame);
+
+ private:
+  std::map<CueKey, std::size_t> costs_;
+  std::size_t total_cost_ = 0;
+};
+
+}  // namespace cuelock
