@@ -18,8 +18,15 @@ SURFACES = ["left", "right"]
 TICK_COUNT = 300
 CUE_FRAME = 13
 TAKEOVER_TICK = 100
+SWITCH_FRAME = 200
 PLAY = {"type": "play", "surfaces": SURFACES, "layer": 2, "asset": "clip", "loop": True}
 MEDIA_HASHES = [11, 22, 33]
+MEDIA_VERSIONS = {
+    "initial": {"clip": MEDIA_HASHES},
+    "longer": {"clip": [44, 55, 66, 77, 88]},
+    "removed": {"clip": []},
+}
+UNKNOWN_ASSET = {"status": "refused", "reason": "unknown_asset", "final": True}
 NO_QUORUM = {"status": "refused", "reason": "no_quorum", "final": False}
 TOO_LATE = {"status": "refused", "reason": "too_late", "final": True}
 ACKNOWLEDGEMENT = {
@@ -51,10 +58,24 @@ def add_cue(record, request_id):
     record.cues.append(cue)
 
 
+def add_activation(record, version):
+    """Adds an acknowledged activation at SWITCH_FRAME, and returns its exported line."""
+    entry = {"log_index": 9, "assigned_frame": SWITCH_FRAME}
+    frames = {"received_frame": SWITCH_FRAME - 3, "requested_frame": SWITCH_FRAME}
+    reply = ACKNOWLEDGEMENT | entry | frames
+    add_attempt(record, "switch", reply, SWITCH_FRAME - 3, media_version=version)
+    for request_ids in record.stored_ids.values():
+        request_ids.add("switch")
+    record.cues.append({"request_id": "switch", "media_version": version, "actions": [], **entry})
+    return record.cues[-1]
+
+
 @pytest.fixture
 def record():
     """One cue, a retry, a refusal by a cut-off voter, and a takeover on both surfaces."""
-    record = Record(SURFACES, Fraction(50), 3, {"clip": MEDIA_HASHES}, min_acknowledged_count=1)
+    record = Record(
+        SURFACES, Fraction(50), 3, copy.deepcopy(MEDIA_VERSIONS), min_acknowledged_count=1
+    )
     record.rows = [make_row(tick, surface) for tick in range(TICK_COUNT) for surface in SURFACES]
     record.sink_runs = [SinkRun(0, TICK_COUNT * FRAME_NS)]
     record.stored_ids = {"voter-0": {"cue"}, "voter-1": {"cue"}, "voter-2": set()}
@@ -148,7 +169,22 @@ SAFETY_CORRUPTIONS = [
     ("wrong_cue_sequence", lambda record: edit_rows(record, [50], SURFACES, cue_sequence=2)),
     ("wrong_content_hash", lambda record: edit_rows(record, [50], content_hash=1)),
     ("wrong_content_hash", lambda record: record.rows.append(STANDBY_WITH_WRONG_HASH)),
-    ("wrong_content_hash", lambda record: record.media_hashes.update(clip=[11, 22, 34])),
+    (
+        "wrong_content_hash",
+        lambda record: record.media_versions["initial"].update(clip=[11, 22, 34]),
+    ),
+    ("wrong_content_hash", lambda record: add_activation(record, "longer")),
+    ("cue_lost", lambda record: record.cues.remove(add_activation(record, "initial"))),
+    ("cue_moved", lambda record: add_activation(record, "initial").update(assigned_frame=1)),
+    (
+        "media_version_differs",
+        lambda record: add_activation(record, "longer").update(media_version="initial"),
+    ),
+    (
+        "unknown_asset_accepted",
+        lambda record: add_activation(record, "removed").update(log_index=4),
+    ),
+    ("known_asset_refused", lambda record: add_attempt(record, "known", UNKNOWN_ASSET)),
     ("epoch_decreased", lambda record: edit_rows(record, [150], node="left-a", epoch=3)),
     ("epoch_shared", lambda record: edit_rows(record, [50], node="left-b")),
     ("wrong_epoch_parity", lambda record: edit_rows(record, range(TAKEOVER_TICK), epoch=2)),
@@ -214,6 +250,26 @@ def test_revocation_excuses_only_ticks_after_an_unanswered_request(record, send_
     assert list_failed_checks(record) == {"wrong_cue_sequence"}
     record.sink_runs[0].may_revoke = True
     assert list_failed_checks(record) == (set() if is_excused else {"wrong_cue_sequence"})
+
+
+@pytest.mark.parametrize("lag_frames, expected_checks", [(0, set()), (1, {"wrong_content_hash"})])
+def test_every_surface_must_switch_on_the_assigned_frame(record, lag_frames, expected_checks):
+    add_activation(record, "longer")
+    media_hashes = MEDIA_VERSIONS["longer"]["clip"]
+    switch_position = (SWITCH_FRAME - CUE_FRAME) % len(MEDIA_HASHES)
+    for tick in range(SWITCH_FRAME, TICK_COUNT):
+        position = (switch_position + tick - SWITCH_FRAME) % len(media_hashes)
+        content = struct.pack("<5Q", 2, 0, position, 65535, media_hashes[position])
+        surfaces = SURFACES if tick >= SWITCH_FRAME + lag_frames else ["left"]
+        edit_rows(record, [tick], surfaces, content_hash=xxhash.xxh3_64_intdigest(content))
+    assert list_failed_checks(record) == expected_checks
+
+
+@pytest.mark.parametrize("frame, is_valid", [(SWITCH_FRAME - 9, False), (SWITCH_FRAME, True)])
+def test_asset_is_unknown_only_after_the_activation_that_removes_it(record, frame, is_valid):
+    add_activation(record, "removed")
+    add_attempt(record, "play", UNKNOWN_ASSET, frame)
+    assert ("known_asset_refused" not in list_failed_checks(record)) == is_valid
 
 
 def test_every_check_is_documented_and_has_a_corruption():

@@ -14,6 +14,10 @@ REFUSAL_FINALITY = {
     "surface_dark": True,
     "unknown_target": True,
     "cancel_too_late": True,
+    "media_missing": True,
+    "unknown_asset": True,
+    "media_switch_refused": True,
+    "manifest_missing": False,
     "no_quorum": False,
     "sink_unavailable": False,
     "recovering": False,
@@ -32,11 +36,11 @@ def normalize_actions(actions):
 
 
 def find_acknowledged_cues(record):
-    """Returns one acknowledgement for each request id of a cue."""
+    """Returns one acknowledgement for each request id of a cue or an activation."""
     return {
         attempt.request_id: attempt.reply
         for attempt in record.attempts
-        if attempt.status == "acknowledged" and "actions" in attempt.request
+        if attempt.status == "acknowledged" and attempt.is_cue_or_activation
     }
 
 
@@ -59,7 +63,7 @@ def check_released_cues(record, _ticks):
     for request_id in cancelled_ids & exported.keys():
         yield Violation("cancelled_cue_ran", request_id)
     for attempt in released:
-        if "actions" not in attempt.request or attempt.request_id in cancelled_ids:
+        if not attempt.is_cue_or_activation or attempt.request_id in cancelled_ids:
             continue
         cue = exported.get(attempt.request_id)
         if cue is None:
@@ -88,8 +92,11 @@ def check_exported_cues(record, _ticks):
         refusals = [attempt for attempt in attempts if attempt.status == "refused"]
         if len(refusals) == len(attempts) or any(refusal.is_final for refusal in refusals):
             yield Violation("refused_cue_ran", str(attempts))
-        if normalize_actions(cue["actions"]) != normalize_actions(attempts[0].request["actions"]):
-            yield Violation("actions_differ", f"{attempts[0].request} was exported as {cue}")
+        request = attempts[0].request
+        if normalize_actions(cue["actions"]) != normalize_actions(request.get("actions", [])):
+            yield Violation("actions_differ", f"{request} was exported as {cue}")
+        if cue.get("media_version") != request.get("media_version"):
+            yield Violation("media_version_differs", f"{request} was exported as {cue}")
 
 
 def check_replies(record, _ticks):

@@ -12,9 +12,21 @@ MEDIA_FRAME_BYTES = 4096
 FULL_OPACITY = 65535
 
 
-def hash_media_frames(content):
-    offsets = range(0, len(content), MEDIA_FRAME_BYTES)
-    return [xxhash.xxh3_64_intdigest(content[i : i + MEDIA_FRAME_BYTES]) for i in offsets]
+def hash_media_blocks(content):
+    return [
+        xxhash.xxh3_64_intdigest(content[i : i + MEDIA_FRAME_BYTES].ljust(MEDIA_FRAME_BYTES, b"\0"))
+        for i in range(0, len(content), MEDIA_FRAME_BYTES)
+    ]
+
+
+def hash_staged_frames(content, source_frame_count, source_frame_rate, frame_rate):
+    """Returns the hash at each position of a staged file ("Formats" in docs/media.md)."""
+    block_hashes = hash_media_blocks(content)
+    rate_ratio = Fraction(source_frame_rate) / frame_rate
+    return [
+        block_hashes[math.floor(position * rate_ratio) * len(block_hashes) // source_frame_count]
+        for position in range(math.ceil(source_frame_count / rate_ratio))
+    ]
 
 
 def quantize_opacity(opacity):
@@ -61,22 +73,27 @@ class Layer:
 
 
 class Playback:
-    """Evaluates exported cues at non-decreasing show frames."""
+    """Evaluates exported cues and activations at non-decreasing show frames."""
 
-    def __init__(self, cues, media_hashes):
+    def __init__(self, cues, media_versions, initial_version):
         self._cues = sorted(cues, key=lambda cue: (cue["assigned_frame"], cue["log_index"]))
-        self._media_hashes = media_hashes
-        self._asset_indexes = {asset: index for index, asset in enumerate(media_hashes)}
+        self._next_cue_index = 0
+        self._media_versions = media_versions
         self._layers = defaultdict(dict)
         self._frame = 0
         self.cue_sequence = 0
+        self._switch_media(initial_version, 0)
 
     def advance_to_frame(self, frame):
         self._frame = frame
-        while self.cue_sequence < len(self._cues):
-            cue = self._cues[self.cue_sequence]
+        while self._next_cue_index < len(self._cues):
+            cue = self._cues[self._next_cue_index]
             if cue["assigned_frame"] > frame:
                 return
+            self._next_cue_index += 1
+            if "media_version" in cue:
+                self._switch_media(cue["media_version"], cue["assigned_frame"])
+                continue
             for action in cue["actions"]:
                 for surface in action["surfaces"]:
                     self._apply_action(self._layers[surface], action, cue["assigned_frame"])
@@ -93,8 +110,20 @@ class Playback:
                 integers += (layer_number, asset_index, position, opacity, media_hash)
         return xxhash.xxh3_64_intdigest(struct.pack(f"<{len(integers)}Q", *integers))
 
+    def _switch_media(self, version, frame):
+        self._media_hashes = self._media_versions[version]
+        self._asset_indexes = {asset: index for index, asset in enumerate(self._media_hashes)}
+        for layers in self._layers.values():
+            for layer_number, layer in list(layers.items()):
+                layer.anchor_position, layer.anchor_frame = layer.get_position(frame), frame
+                layer.frame_count = len(self._media_hashes.get(layer.asset, []))
+                if layer.frame_count == 0:
+                    del layers[layer_number]
+
     def _apply_action(self, layers, action, frame):
         if action["type"] == "play":
+            if not self._media_hashes.get(action["asset"]):
+                return
             layers[action["layer"]] = Layer(
                 asset=action["asset"],
                 frame_count=len(self._media_hashes[action["asset"]]),

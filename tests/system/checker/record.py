@@ -39,6 +39,10 @@ class Attempt:
         return self.request["request_id"]
 
     @property
+    def is_cue_or_activation(self):
+        return "actions" in self.request or "media_version" in self.request
+
+    @property
     def status(self):
         return self.reply["status"] if self.reply else None
 
@@ -89,8 +93,9 @@ class Record:
     surfaces: list
     frame_rate: Fraction
     lead_frames: int
-    # For each asset in manifest order, the hash of each media frame.
-    media_hashes: dict
+    # For each media version, the initial one first, and each of its assets in index order, the
+    # hash of each media frame. A removed asset has no frames.
+    media_versions: dict
     min_acknowledged_count: int
     max_takeover_blank_ticks: int = 2
     attempts: list = field(default_factory=list)
@@ -107,6 +112,10 @@ class Record:
     @property
     def frame_ns(self):
         return float(10**9 / self.frame_rate)
+
+    @property
+    def initial_version(self):
+        return next(iter(self.media_versions))
 
     def group_attempts(self):
         """Returns the attempts of each request id in the order sent."""

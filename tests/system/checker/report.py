@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from .continuity import analyze_continuity
 from .cue_checks import CUE_CHECKS, find_acknowledged_cues
 from .frame_checks import FRAME_CHECKS
+from .media_checks import MEDIA_CHECKS
 from .ticks import build_ticks
 
 MAX_EXAMPLE_COUNT = 3
@@ -32,7 +33,8 @@ class Report:
 def check_record(record):
     ticks = build_ticks(record)
     continuity = analyze_continuity(record, ticks)
-    violations = [item for check in CUE_CHECKS + FRAME_CHECKS for item in check(record, ticks)]
+    checks = CUE_CHECKS + FRAME_CHECKS + MEDIA_CHECKS
+    violations = [item for check in checks for item in check(record, ticks)]
     deferrals = [
         reply["assigned_frame"] - reply["requested_frame"]
         for reply in find_acknowledged_cues(record).values()

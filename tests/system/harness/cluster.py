@@ -51,6 +51,7 @@ class Cluster:
         self.token = (directory / "operator.token").read_text().strip()
         self.processes = {}
         self._mounts = []
+        self._node_directories = dict.fromkeys(self.nodes, directory)
         (directory / "logs").mkdir(exist_ok=True)
 
     def close(self):
@@ -67,6 +68,18 @@ class Cluster:
     def get_data_directory(self, name):
         return Path(self.nodes[name]["data_directory"])
 
+    def get_media_directory(self, name):
+        return self.directory / self.nodes[name]["media_directory"]
+
+    def copy_cluster_directory(self, names):
+        """Later starts of `names` use the returned copy, as on another machine."""
+        directory = self.directory.with_name(f"machine-{names[0]}")
+        ignore = shutil.ignore_patterns("data", "logs")
+        shutil.copytree(self.directory, directory, ignore=ignore, copy_function=os.link)
+        (directory / "data").symlink_to(self.directory / "data")
+        self._node_directories.update(dict.fromkeys(names, directory))
+        return directory
+
     def get_log_path(self, name):
         return self.directory / "logs" / f"{name}.log"
 
@@ -74,7 +87,7 @@ class Cluster:
         for name in names:
             assert name not in self.processes, f"{name} is already running"
             with self.get_log_path(name).open("a") as log:
-                command = [BINARY, "node", self.directory, name]
+                command = [BINARY, "node", self._node_directories[name], name]
                 self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
 
     def signal_nodes(self, names, signal_number):

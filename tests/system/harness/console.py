@@ -15,6 +15,8 @@ REQUEST_ID_PATTERN = re.compile(rb"console\d-\d{7}")
 def get_request_path(request):
     if "target_request_id" in request:
         return "/v1/cancel"
+    if "media_version" in request:
+        return "/v1/media"
     return "/v1/service" if "in_service" in request else "/v1/cues"
 
 

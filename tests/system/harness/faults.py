@@ -19,6 +19,17 @@ def kill_nodes(show, names):
     show.start_nodes(names)
 
 
+def force_takeovers(show, surfaces):
+    """Kills the on-air player of each of `surfaces`, and restarts it as the standby."""
+    states = [show.cluster.wait_for_standby(surface) for surface in surfaces]
+    with kill_nodes(show, [state["on_air"] for state in states]):
+        for state in states:
+            show.cluster.wait_for_takeover(state)
+        show.wait_past_frame(show.cluster.get_status()["show_frame"])
+    for surface in surfaces:
+        show.cluster.wait_for_standby(surface)
+
+
 @contextmanager
 def erase_nodes(show, names):
     with kill_nodes(show, names):

@@ -7,7 +7,7 @@ import tomllib
 from dataclasses import asdict
 from fractions import Fraction
 
-from checker.playback import hash_media_frames
+from checker.playback import hash_media_blocks
 from checker.record import Record, Row
 
 from .cluster import run_cuelock
@@ -19,16 +19,16 @@ MIN_ACKNOWLEDGED_COUNT = 400
 def create_record(cluster):
     configuration = tomllib.loads((cluster.directory / "cluster.toml").read_text())
     manifest = tomllib.loads((cluster.directory / "manifest.toml").read_text())
-    media_directory = cluster.directory / cluster.nodes[cluster.players[0]]["media_directory"]
+    media_directory = cluster.get_media_directory(cluster.players[0])
     media_hashes = {
-        asset["name"]: hash_media_frames((media_directory / f"{asset['name']}.media").read_bytes())
+        asset["name"]: hash_media_blocks((media_directory / f"{asset['name']}.media").read_bytes())
         for asset in manifest["assets"]
     }
     return Record(
         surfaces=cluster.surfaces,
         frame_rate=Fraction(configuration["frame_rate"]),
         lead_frames=configuration["lead_frames"],
-        media_hashes=media_hashes,
+        media_versions={manifest["media_version"]: media_hashes},
         min_acknowledged_count=MIN_ACKNOWLEDGED_COUNT,
     )
 

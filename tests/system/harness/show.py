@@ -16,13 +16,15 @@ from .workload import BURST_CUE_COUNT, CONSOLE_COUNT, Workload
 
 # The workload never uses this layer, so a cue on it stays visible in every later content hash.
 TEST_LAYER = 7
+TEST_ASSET = "asset-1"
 
 
 class Show:
     def __init__(self, cluster):
         self.cluster = cluster
         self.record = recording.create_record(cluster)
-        self.workload = Workload(cluster, list(self.record.media_hashes))
+        assets = list(self.record.media_versions[self.record.initial_version])
+        self.workload = Workload(cluster, assets)
         # For requests from the test's own thread.
         self.console = Console(cluster, CONSOLE_COUNT)
         self.probe = StallProbe()
@@ -72,15 +74,15 @@ class Show:
 
         return wait_until(get_final_replies, f"the final reply to {requests[0]}")
 
-    def send_play_cue(self, surfaces, **timing):
-        action = {"type": "play", "surfaces": surfaces, "layer": TEST_LAYER, "asset": "asset-1"}
+    def send_play_cue(self, surfaces, asset=TEST_ASSET, layer=TEST_LAYER, **timing):
+        action = {"type": "play", "surfaces": surfaces, "layer": layer, "asset": asset}
         return self.resolve_request(actions=[action | {"loop": True}], **timing)
 
-    def acknowledge_play_cue(self, surfaces, **timing):
+    def acknowledge_play_cue(self, surfaces, **options):
         """Sends new cues until one is acknowledged; a host stall can get any one refused."""
 
         def get_acknowledgement():
-            reply = self.send_play_cue(surfaces, **timing)
+            reply = self.send_play_cue(surfaces, **options)
             return reply["status"] == "acknowledged" and reply
 
         return wait_until(get_acknowledgement, f"an acknowledged cue for {surfaces}")
@@ -126,6 +128,7 @@ class Show:
         self.workload.wait_for_acknowledgements(floor, created_after_ns=0)
         self.workload.drain_consoles()
         self._repeat_cues()
+        self._repeat_activations()
         self.record.attempts = self._list_attempts()
         replies = [attempt.reply for attempt in self.record.attempts if attempt.is_released]
         self.wait_past_frame(max(reply.get("assigned_frame", 0) for reply in replies))
@@ -144,6 +147,12 @@ class Show:
     def _list_attempts(self):
         consoles = [*self.workload.consoles, self.console]
         return [attempt for console in consoles for attempt in console.attempts]
+
+    def _repeat_activations(self):
+        requests = {attempt.request_id: attempt.request for attempt in self.console.attempts}
+        for request, voter in itertools.product(requests.values(), self.cluster.voters):
+            if "media_version" in request:
+                self.retry_requests([request], [voter])
 
     def _repeat_cues(self):
         """Sends every cue that was not abandoned to another voter, until it has a final reply."""
