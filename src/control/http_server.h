@@ -51,7 +51,7 @@ class HttpServer {
   void deliver_replies(std::vector<AttemptReply> replies);
   /// Answers every waiting status query.
   void deliver_status(ClusterStatus status);
-  /// Reports a change of the active media version.
+  /// Reports a media version that the log has activated, now or earlier.
   void deliver_media_version(MediaVersion version);
 
  private:

@@ -114,7 +114,7 @@ void RequestDispatcher::deliver_status(const ClusterStatus& status) {
 }
 
 void RequestDispatcher::deliver_media_version(MediaVersion version) {
-  active_version_ = version;
+  if (!logged_versions_.insert(version).second) return;
   add_staged_media_(names_);
 }
 
@@ -174,7 +174,9 @@ std::vector<ControlAttempt> RequestDispatcher::make_attempts(
 std::optional<MediaVersion> RequestDispatcher::find_missing_manifest(
     Route route, const boost::json::value& element) const {
   std::optional<MediaVersion> version;
-  if (route == Route::kCues) version = active_version_;
+  for (const auto logged : logged_versions_) {
+    if (route == Route::kCues && names_.find_media_switch(logged) == nullptr) return logged;
+  }
   if (route == Route::kMedia) {
     version = parse_media_version(ObjectReader(element).read_string("media_version"));
   }

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <span>
 
 #include "control/control_input.h"
@@ -50,7 +51,8 @@ class RequestDispatcher {
   NodeId node_;
   std::function<void()> on_input_;
   std::function<void(NameIndex&)> add_staged_media_;
-  MediaVersion active_version_;
+  /// A retry may name an asset of any version that has been active.
+  std::set<MediaVersion> logged_versions_;
 
   AttemptId last_attempt_;
   /// Keyed by AttemptId.

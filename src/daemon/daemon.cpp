@@ -80,10 +80,14 @@ HttpServer start_http_server(const ClusterConfig& config, const NodeConfig& node
 
 void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop) {
   auto disk = open_disk(node, loop);
+  // Reading or fetching a long log must not starve the players of this host.
+  set_thread_priority(Priority::kNormal);
   Voter voter(loop.get_context(), disk);
+  set_thread_priority(Priority::kVoter);
   auto server = start_http_server(config, node, loop);
   SyncMonitor sync_monitor(config.get_budget_path(), disk);
-  MediaVersion media_version = config.rig.media_version;
+  std::pair<LogIndex, MediaVersion> last_media_switch;
+  auto priority = Priority::kVoter;
   loop.run_steps(voter, [&] {
     auto input = server.take_input();
     for (auto& [id, request, arrival] : input.attempts)
@@ -93,10 +97,13 @@ void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& l
     voter.poll();
     sync_monitor.observe_disk();
     if (voter.has_failed()) throw std::runtime_error(disk.get_failure_message());
-    if (media_version != voter.get_media_version()) {
-      media_version = voter.get_media_version();
-      server.deliver_media_version(media_version);
+    const auto& switches = voter.get_media_switches();
+    if (const std::pair last(switches.rbegin()->first, switches.rbegin()->second.version);
+        std::exchange(last_media_switch, last) != last) {
+      for (const auto& [index, media] : switches) server.deliver_media_version(media.version);
     }
+    const auto next_priority = voter.is_recovering() ? Priority::kNormal : Priority::kVoter;
+    if (std::exchange(priority, next_priority) != next_priority) set_thread_priority(priority);
     server.deliver_replies(voter.take_replies());
     if (input.status_requested) server.deliver_status(voter.get_status());
   });

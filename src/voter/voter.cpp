@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kSinkStatusTimeout = 350ms;
 constexpr std::int64_t kMaxSnapshotBacklog = 4096;
-constexpr Duration kSnapshotBatchInterval = 500us;
+constexpr Duration kSnapshotBatchInterval = 2ms;
 constexpr Duration kForcedRecoveryWindow = 5s;
 
 }  // namespace
@@ -125,8 +125,9 @@ void Voter::advance_snapshot() {
   // Cues in progress come first, unless they never stop.
   const auto backlog = release_.index - snapshots_.get_read_position().index;
   if (!ledger_.get_state().undecided.empty() && backlog < kMaxSnapshotBacklog) return;
-  if (snapshots_.fold_batch(release_.index))
-    context_.wake_at(context_.now + kSnapshotBatchInterval);
+  if (backlog >= context_.rig.snapshot_interval &&
+      context_.check_interval(next_fold_time_, kSnapshotBatchInterval))
+    snapshots_.fold_batch(release_.index);
 }
 
 void Voter::drop_stale_sequencer() {
@@ -160,7 +161,7 @@ bool Voter::lacks_released_entries() const {
 }
 
 RefusalReason Voter::get_unavailability() const {
-  if (store_.get_standing() != Standing::kAdmitted) return RefusalReason::kRecovering;
+  if (is_recovering()) return RefusalReason::kRecovering;
   if (!raft_.get_leader()) return RefusalReason::kNoQuorum;
   const bool accepting = sequencer_ ? sequencer_->is_accepting() : raft_.get_notice().accepting;
   if (!accepting || clock_.get_estimate() == nullptr) return RefusalReason::kSinkUnavailable;

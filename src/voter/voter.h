@@ -27,9 +27,10 @@ class Voter final : public Node {
   void force_recovery();
 
   [[nodiscard]] ClusterStatus get_status() const;
-  [[nodiscard]] MediaVersion get_media_version() const {
-    return ledger_.get_state().get_media().version;
+  [[nodiscard]] const std::map<LogIndex, MediaSwitch>& get_media_switches() const {
+    return ledger_.get_state().media_switches;
   }
+  [[nodiscard]] bool is_recovering() const { return store_.get_standing() != Standing::kAdmitted; }
   /// True after a failed write. The host must end the process.
   [[nodiscard]] bool has_failed() const;
 
@@ -65,6 +66,7 @@ class Voter final : public Node {
   LogPosition release_;
 
   LocalTime sink_status_time_ = kDistantPast;
+  LocalTime next_fold_time_ = kDistantPast;
   LocalTime forced_until_ = kDistantPast;
 };
 

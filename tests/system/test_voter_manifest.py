@@ -1,0 +1,27 @@
+import shutil
+
+import pytest
+
+from harness import media
+
+
+@pytest.mark.parametrize("voter_index", [0, 1], ids=["leader", "follower"])
+def test_activation_succeeds_while_one_voter_lacks_the_manifest(unstarted_show, voter_index):
+    show, cluster = unstarted_show, unstarted_show.cluster
+    directories = {voter: cluster.copy_cluster_directory([voter]) for voter in cluster.voters}
+    version = media.start_load_with_staged_version(show)
+    media.wait_for_staged_version(cluster, version)
+    voters = cluster.list_voters_leader_first()
+    outdated_voter = voters.pop(voter_index)
+    for voter in voters:
+        shutil.copytree(cluster.directory / "versions", directories[voter] / "versions")
+    request = show.console.make_request(
+        media_version=version, max_delay_frames=media.ACTIVATION_MAX_DELAY_FRAMES
+    )
+    (attempt,) = show.console.send_requests(outdated_voter, [request])
+    assert attempt.reply.get("reason") == "manifest_missing", attempt
+    assert show.retry_requests([request], voters)[0]["status"] == "acknowledged"
+    show.acknowledge_play_cue(cluster.surfaces, asset=media.ADDED_ASSET)
+    show.workload.wait_for_acknowledgements(100)
+    shutil.copytree(cluster.directory / "versions", directories[outdated_voter] / "versions")
+    show.check_promises()
