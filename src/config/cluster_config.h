@@ -20,7 +20,7 @@ using ClusterKey = std::array<unsigned char, 32>;
 inline constexpr std::uint16_t kDeferredPortOffset = 1;
 
 inline constexpr std::int64_t kMegabyte = 1'000'000;
-inline constexpr std::int64_t kDefaultVerifyRate = 100 * kMegabyte;
+inline constexpr std::int64_t kDefaultVerifyRate = 200 * kMegabyte;
 inline constexpr std::int64_t kDefaultRepairRate = 50 * kMegabyte;
 
 /// Paths are absolute. A port or path that the role does not use is 0 or empty.

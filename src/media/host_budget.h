@@ -17,9 +17,9 @@ using Schedule = std::atomic<Duration>;
 class HostBudget {
  public:
   /// A log sync or a playback read that takes longer than this pauses background I/O...
-  static constexpr Duration kSlowLatency = 4ms;
+  static constexpr Duration kSlowLatency = 12ms;
   /// ...for this long.
-  static constexpr Duration kPauseDuration = 200ms;
+  static constexpr Duration kPauseDuration = 100ms;
 
   /// All zeros is the initial state. The format version is part of the file name.
   struct Schedules {

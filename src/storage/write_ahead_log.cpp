@@ -9,7 +9,8 @@ namespace cuelock {
 WriteAheadLog::WriteAheadLog(NodeContext& context, Disk& disk, std::optional<MarkedTail> marked)
     : context_(context), disk_(disk) {
   auto stored = load_log(disk);
-  if (stored && marked && stored->tail != marked->tail && stored->writer == marked->writer) {
+  const bool ends_at_marker = stored && marked && stored->tail == marked->tail;
+  if (stored && marked && !ends_at_marker && stored->writer == marked->writer) {
     stored->log = {};  // Halves the peak memory.
     stored = load_log(disk, marked->tail);
   }
@@ -17,7 +18,7 @@ WriteAheadLog::WriteAheadLog(NodeContext& context, Disk& disk, std::optional<Mar
   log_ = std::move(stored->log);
   hard_state_ = stored->hard_state;
   durable_ = {hard_state_, log_.get_last_index(), stored->tail};
-  if (!marked || marked->tail != stored->tail) before_first_sync_ = {.tail = stored->tail};
+  if (!ends_at_marker) before_first_sync_ = {.tail = stored->tail};
   if (stored->damaged) {
     context_.record_event("log_file_damaged");
     hard_state_.complete = false;

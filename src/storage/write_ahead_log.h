@@ -56,7 +56,9 @@ class WriteAheadLog {
   Log log_;
   HardState hard_state_;
   Checkpoint durable_;
-  /// Unmarked records may have been read from a cache, so nothing counts as durable until a sync.
+  /// An unmarked record may be only in a cache or, if discarded, still on the disk. Nothing counts
+  /// as
+  /// durable until a write has settled that.
   std::optional<Checkpoint> before_first_sync_;
   std::optional<Checkpoint> in_progress_;
   LocalTime write_start_;
