@@ -11,8 +11,11 @@ a log sync or a tick. On one host, 96 players do so at once on one disk.
   paused holder would stop the others. Dividing the rate by the number of players would leave a lone
   restarted player 1/96 of it. Neither was built.
 - **Reported latency as the back-off signal.** `/proc/pressure/io` needs no cooperation, but includes
-  the pass's own waits. I/O priority alone has no effect under the `none` scheduler. The threshold of
-  4 ms and the pause of 200 ms were not tuned, and their gain was not measured.
+  the pass's own waits. I/O priority alone has no effect under the `none` scheduler. The first threshold
+  was 4 ms, with a pause of 200 ms. Under four bursts per second a sync exceeds 4 ms in nearly every
+  burst, with or without verification, so the pass ran at 3.5 MB/s and would have taken three hours.
+  With 12 ms, 100 ms and a limit of 200 MB/s instead of 100, 40 GB took 338 s, and the acknowledgement
+  p99 was 0.99 of the control. The gain of backing off at all was not measured.
 - **Threads, not io_uring.** Eight blocking reads of 1 MiB already match `dd`.
 - **Two passes in staging.** Hashing first gives the version before any file is written, so an
   interrupted run resumes by verifying its partial files, with no progress record.

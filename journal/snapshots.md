@@ -41,3 +41,13 @@ The rejected options were not built.
   partners; it now ends 1 s after either is available, and the backfill has the same deadline.
 - Scheduled cues had no limit, so valid requests could have made a snapshot of any size. The review
   found it; `schedule_full` bounds it.
+
+## Restarts disturbed the show, but not through the log
+
+The first measurement of 25 restarts had 35 takeovers, 3 defective ticks and a p99 of 1.37 times the
+control. Catch-up was the suspect and was not the cause. The benchmark forked a large process that
+also held the consoles, whose send delay rose from 0.7 to 10 ms; and the new player calibrated its
+renderer at the real-time priority of its neighbours. With both changed, 12 restarts caused no
+takeover and no defective tick, and the ratio was 0.87. For 48 restarts at once it fell from 2.21 to
+1.18, on a different machine. An outside test then found the same mistake in voters, which loaded
+their log at real-time priority and blanked surfaces on two cores.
