@@ -84,6 +84,8 @@ std::shared_ptr<const ChunkReader::OpenFile> ChunkReader::open_asset(AssetId ass
   if (!descriptor.is_open()) return nullptr;
   // An access-time update may wait for the journal. Only the file's owner may set this flag.
   ::fcntl(descriptor.get(), F_SETFL, O_NOATIME);
+  // The player prefetches. Kernel read-ahead would add megabytes, partly on the frame thread.
+  ::posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_RANDOM);
 
   auto file = std::make_shared<const OpenFile>(OpenFile{asset, std::move(descriptor)});
   auto replaced = file;  // Closed after the mutex is released.

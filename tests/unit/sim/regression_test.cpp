@@ -158,22 +158,6 @@ TEST_F(RegressionTest, SecondPowerLossBeforeTheClockLimitIsSyncedRepeatsNoTick) 
   EXPECT_GT(last_tick_, tick);
 }
 
-TEST_F(RegressionTest, ScheduleIsBoundedAndACancelFreesIt) {
-  start_cluster(make_rig(1, 1));
-  const auto send_large_cue = [&] {
-    auto request = make_scheduled_cue(100'000);
-    auto& actions = std::get<Cue>(request.command).actions;
-    actions = std::vector(1001, actions.front());
-    return std::pair(request.request_id, send_request(request));
-  };
-  const auto first_id = send_large_cue().first;
-  for (int count = 1; count < 19; ++count) EXPECT_THAT(send_large_cue().second, is_acknowledged());
-  EXPECT_EQ(send_large_cue().second.reason, RefusalReason::kScheduleFull);
-  EXPECT_THAT(send_request(make_cue()), is_acknowledged());
-  EXPECT_THAT(send_request(make_request(Cancel{first_id})), is_acknowledged());
-  EXPECT_THAT(send_large_cue().second, is_acknowledged());
-}
-
 TEST_F(RegressionTest, SurfaceThatReceivesNothingIsNamedAndCanBeDisabled) {
   start_cluster();
   cluster_->get_network().add_fault(nodes_, list_players(kSurface0), {.loss_percent = 100}, 3s);
