@@ -28,3 +28,11 @@ without a rate.
 
 Because both ends use kernel timestamps, a probe need not wake anybody. Settled nodes send it
 [deferred](burst-latency.md), and the wait of up to a tick adds at most 17 µs to the bound.
+
+## A restart stepped the clock
+
+The random fault test at 48 surfaces found steps of 10 to 30 ms at 4 sink restarts. A sink with its
+marker took the best sample of the first 5 ms, whatever its error. The first probes leave only after
+the log is replayed, and the host was also stalling, so that sample could be poor. The simulator
+missed it because computation takes no time there. The sink now waits up to 100 ms for a sample
+within 1 ms.

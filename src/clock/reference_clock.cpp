@@ -7,6 +7,8 @@ constexpr Duration kProbeInterval = 20ms;
 /// How long to collect replies after the first. A marker already rules out a step back.
 constexpr Duration kMarkedCollectionTime = 5ms;
 constexpr Duration kCollectionTime = 100ms;
+/// The first probes leave late if the sink replays a long log, so their replies are often worse.
+constexpr Duration kMaxEarlyError = 1ms;
 /// How long a sink may have presented without any voter's knowledge before it lost its marker and
 /// its latest limit. A reboot of the rig takes about as long, so few scheduled cues are skipped.
 constexpr Duration kLostStateMargin = 5min;
@@ -60,8 +62,9 @@ void ReferenceClock::poll() {
 }
 
 std::optional<ShowTime> ReferenceClock::choose_start_time() {
+  const bool is_accurate = best_sample_ && best_sample_->error <= kMaxEarlyError;
   const auto collection_time =
-      marked_time_ && best_sample_ ? kMarkedCollectionTime : kCollectionTime;
+      marked_time_ && is_accurate ? kMarkedCollectionTime : kCollectionTime;
   if (!context_.check_deadline(first_reply_time_ + collection_time)) return std::nullopt;
   // Without a marker, only a majority of the voters is sure to know the latest era.
   if (!marked_time_ && answered_voters_.count() <= context_.rig.voter_count / 2) {

@@ -112,11 +112,12 @@ ClientAttempt decode_attempt(ObjectReader& reader, const NameIndex& names) {
   attempt.intended_at =
       reader.has_field("intended_at_ns") ? read_time(reader, "intended_at_ns") : attempt.sent_at;
   if (reader.has_field("reply") || reader.has_field("replied_at_ns")) {
+    attempt.replied_at = read_interval(reader, "sent_at_ns", "replied_at_ns").end;
     // That refusal never reaches the log and, like a missing reply, claims nothing about the
     // request.
     if (ObjectReader(reader.read_value("reply")).read_string("reason") == kManifestMissingCode)
       return attempt;
-    attempt.replied_at = read_interval(reader, "sent_at_ns", "replied_at_ns").end;
+
     attempt.reply = unwrap_field(reader, "reply", decode_reply(reader.read_value("reply"), names));
   }
   return attempt;
