@@ -19,3 +19,10 @@ ring and an eventfd instead. This rests on argument; the mutex version was not m
 **Dropped ticks.** Each block stores how many ticks were dropped before it. Without that count, the
 verifier could not tell a full disk from a sink that skipped a tick. Ticks dropped at the very end of
 a run leave no trace in the file.
+
+## The writer's priority
+
+Twice, beside a parallel build, the sink closed ticks 19 to 131 ms late with no matching host stall.
+The frame log writer and the text logger ran at normal priority, and share the allocator's lock and a
+queue lock with the tick thread. Priority inversion is the likely cause, but was not confirmed by a
+trace. Both threads now have the lowest real-time priority of the program.

@@ -32,7 +32,7 @@ constexpr std::size_t kLogQueueLength = 256;
 /// A blocked standard error loses log lines and never delays the protocol thread.
 void start_logger(const std::string& node_name) {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
-  spdlog::init_thread_pool(kLogQueueLength, 1);
+  spdlog::init_thread_pool(kLogQueueLength, 1, [] { set_thread_priority(Priority::kLogWriter); });
   spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(node_name));
 }
 

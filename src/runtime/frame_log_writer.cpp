@@ -105,7 +105,7 @@ class FrameLogWriter::Worker {
  private:
   void write_until_stopped() {
     ::pthread_setname_np(::pthread_self(), "frame-log");
-    set_thread_priority(Priority::kNormal);
+    set_thread_priority(Priority::kLogWriter);
     for (bool last_pass = false; !last_pass;) {
       wait_until_readable(notifier_.get_descriptor(), 1h);
       notifier_.consume_notifications();

@@ -15,7 +15,7 @@ inline constexpr std::size_t kMaxQueuedTickCount = 4096;
 [[nodiscard]] std::vector<std::filesystem::path> list_frame_logs(
     const std::filesystem::path& data_directory);
 
-/// Writes a new frame log under `data_directory`/frames from its own normal-priority thread. While
+/// Writes a new frame log under `data_directory`/frames from its own low-priority thread. While
 /// the disk fails it drops ticks, and stores their number with the next tick that it can write.
 class FrameLogWriter final : public TickRecorder {
  public:

@@ -61,13 +61,19 @@ void LocalCluster::start_node(NodeId node) {
       .clock_offset =
           options_.clock_offsets.empty() ? Duration() : options_.clock_offsets.at(node.value)};
   std::filesystem::create_directories(spawn_options.output_path.parent_path());
-  const auto task = std::make_shared<std::packaged_task<pid_t()>>(
-      [&spawn_options] { return spawn_process(spawn_options); });
-  auto pid = task->get_future();
+  // This thread alone owns the task, and so any exception in its result.
+  std::packaged_task<pid_t()> task([&spawn_options] { return spawn_process(spawn_options); });
+  auto pid = task.get_future();
+  const auto done = std::make_shared<std::promise<void>>();
+  const auto completion = done->get_future();
 
   const std::scoped_lock lock(mutex_);
   CUELOCK_INVARIANT(!pids_.at(node.value));
-  spawner_.post_task([task] { (*task)(); });
+  spawner_.post_task([&task, done] {
+    task();
+    done->set_value();
+  });
+  completion.wait();
   pids_[node.value] = pid.get();
 }
 

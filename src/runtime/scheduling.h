@@ -13,6 +13,9 @@ namespace cuelock {
 /// SCHED_FIFO priorities, all below those of the kernel's interrupt threads (50).
 enum class Priority : std::uint8_t {
   kNormal = 0,  ///< SCHED_OTHER
+  /// Shares a queue's or the allocator's lock with a protocol thread, so other programs must not
+  /// preempt it.
+  kLogWriter = 5,
   kPlayer = 10,
   kVoter = 20,
   kLoadGenerator = 25,  ///< Consoles are separate machines, which no voter can preempt.
