@@ -15,3 +15,7 @@ The transport therefore keeps its last messages to each peer and repeats them on
 
 The key is derived from the cluster key and the rig's shape, so machines with different
 configurations cannot talk rather than misread each other's node ids.
+
+Repeating on every greeting was a mistake. With two processes at one address, each repetition made the
+other process greet, in an endless loop. The test of that fault saw late ticks in 2 of 3 runs. The
+simulator does not run the transport. Messages are now repeated once.

@@ -25,4 +25,5 @@ a run leave no trace in the file.
 Twice, beside a parallel build, the sink closed ticks 19 to 131 ms late with no matching host stall.
 The frame log writer and the text logger ran at normal priority, and share the allocator's lock and a
 queue lock with the tick thread. Priority inversion is the likely cause, but was not confirmed by a
-trace. Both threads now have the lowest real-time priority of the program.
+trace. Both threads now have the lowest real-time priority of the program. For the second case this
+was a wrong guess: it recurred on an idle host ([authentication](authentication.md)).

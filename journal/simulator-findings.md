@@ -87,14 +87,14 @@ opened. With `O_DIRECT` this needs a volatile disk cache, so only the simulated 
 - **A vote was repeated while a discarded record was still on the disk** (seed 4036558). A voter now
   overwrites such a record before anything counts as durable.
 
+- **The show clock went back 77 frames** (seed 5042167). A sink with its marker reached no node with
+  the time and started a new era at its limit, unknown to the voters. After losing that state it
+  inherited the old era from two players. Such an era now starts at the marked tick.
+
 ## Open
 
-Seeds 5,000,000 to 5,099,999 have two failures. The checks were left as they are.
+Seeds 5,000,000 to 5,099,999 have one failure. The check was left as it is.
 
-- **Seed 5042167: the show clock goes back 77 frames.** A sink with its marker reached no node with
-  the time and started a new era that no voter learned. After losing that state it inherited the old
-  era from two players. One candidate fix is to start such an era at the marked tick instead of the
-  stored limit, so that survivors of the old era are never behind it.
 - **Seed 5009371: no presentation within 250 ms of a sink restart.** During its warm-up the sink
   released a `Reschedule` that no surviving player held, and crashed before storing it, while the
   only voter was down. Either the release must wait for a holder, or the check promises too much.

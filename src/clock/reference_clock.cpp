@@ -72,9 +72,11 @@ std::optional<ShowTime> ReferenceClock::choose_start_time() {
   }
   if (!best_sample_ && !marked_time_ && bound_.limit > ShowTime())
     return bound_.limit + kLostStateMargin;
-  return std::max(
-      marked_time_.value_or(ShowTime()),
-      best_sample_ ? ClockEstimator(*best_sample_).to_show_time(context_.now) : bound_.limit);
+  // With a marker, a new era does not jump ahead: voters may never learn of it, and a later sink
+  // could then inherit the old era from a survivor.
+  return std::max(marked_time_.value_or(ShowTime()),
+                  best_sample_ ? ClockEstimator(*best_sample_).to_show_time(context_.now)
+                               : bound_.era + (marked_time_ ? 1ns : 0ns));
 }
 
 void ReferenceClock::probe_nodes() {

@@ -63,7 +63,11 @@ void Transport::handle_datagram(Node& node, std::string_view datagram, LocalTime
                          channel_.seal_greeting(sender, incarnation));
       break;
     case kGreeted:
-      for (const auto& route : routes_[sender.value]) transmit_messages(route);
+      // Only once: two processes at one address would otherwise greet in turn without end.
+      for (auto& route : routes_[sender.value]) {
+        transmit_messages(route);
+        route.messages.clear();
+      }
       break;
     case kUnauthenticated:
       if (arrival < next_warning_time_) break;

@@ -168,5 +168,28 @@ TEST_F(RegressionTest, SurfaceThatReceivesNothingIsNamedAndCanBeDisabled) {
   EXPECT_THAT(send_request(make_cue()), is_acknowledged());
 }
 
+TEST_F(RegressionTest, ErasedSinkRepeatsNoTickOfAnEraThatNoSurvivorKnows) {
+  start_cluster();
+  const auto survivor = players_.front();
+  isolate_nodes({survivor}, 2s);
+  const auto others = exclude_nodes(nodes_, {survivor, players_.back()});
+  // One player keeps the log, so that the sink can present without voters, but cannot send the
+  // time.
+  cluster_->get_network().add_fault({players_.back()}, {sink_},
+                                    {.loss_percent = 100, .filter = is_message<ClockReply>}, 1s);
+  kill_nodes(others);
+  start_nodes(exclude_nodes(others, voters_));
+  advance_time(1500ms);
+  ASSERT_TRUE(get_status(sink_).presenting);
+  const auto tick = last_tick_;
+
+  cut_power(exclude_nodes(nodes_, {survivor}));
+  get_disk(sink_).replace_content({});
+  advance_time(1s);
+  start_nodes(nodes_);
+  advance_until([&] { return last_tick_ != tick; }, kRecoveryTimeout);
+  EXPECT_GT(last_tick_, tick);
+}
+
 }  // namespace
 }  // namespace cuelock::sim
