@@ -29,3 +29,16 @@ function(cuelock_add_component name)
     endif()
   endif()
 endfunction()
+
+# Writes the text files in ARGN to <header>, which the sources of <target> can include, as a list of
+# {"file name", "content"} initializers. A change of a file repeats the configure step.
+function(cuelock_embed_files target header)
+  foreach(path IN LISTS ARGN)
+    file(READ ${path} content)
+    cmake_path(GET path FILENAME name)
+    string(APPEND initializers "{\"${name}\", R\"embedded(${content})embedded\"},\n")
+  endforeach()
+  file(CONFIGURE OUTPUT embedded/${header} CONTENT "@initializers@" @ONLY)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${ARGN})
+  target_include_directories(${target} SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/embedded)
+endfunction()
