@@ -8,7 +8,7 @@
 #include <map>
 #include <set>
 
-#include "config/table_reader.h"
+#include "parsing/table_reader.h"
 #include "system/files.h"
 
 namespace cuelock {

@@ -5,8 +5,8 @@
 #include <sstream>
 #include <utility>
 
-#include "config/table_reader.h"
 #include "model/request.h"
+#include "parsing/table_reader.h"
 #include "system/files.h"
 
 namespace cuelock {

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "config/manifest_file.h"
-#include "config/table_reader.h"
+#include "parsing/table_reader.h"
 
 namespace cuelock {
 namespace {

@@ -1,2 +1,1 @@
-cuelock_add_component(staging
-  DEPENDS cuelock_config cuelock_media cuelock_runtime ${csv_library} PkgConfig::utf8proc)
+cuelock_add_component(staging DEPENDS cuelock_config cuelock_media cuelock_runtime)

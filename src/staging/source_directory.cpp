@@ -4,8 +4,8 @@
 #include <numeric>
 
 #include "model/request.h"
+#include "parsing/unicode.h"
 #include "staging/source_timing.h"
-#include "staging/unicode.h"
 
 namespace cuelock {
 namespace {

@@ -4,9 +4,9 @@
 #include <regex>
 
 #include "model/request.h"
-#include "staging/csv_rows.h"
+#include "parsing/csv_rows.h"
+#include "parsing/unicode.h"
 #include "staging/source_timing.h"
-#include "staging/unicode.h"
 #include "system/files.h"
 
 namespace cuelock {
@@ -95,11 +95,8 @@ Result<TimingTable> parse_rows(std::vector<CsvRow> rows, std::size_t header_inde
     if (is_empty || rows[index] == header) continue;
     const auto file = find_file(normalize_unicode(get_field(kFile)), files);
     if (!file) return reject_field(kFile, file.error().message);
-    if (rows[index].size() > header.size() && !rows[index][header.size()].empty()) {
-      return make_error(
-          "row {}, column {}: the header has only {} columns; quote fields that contain the "
-          "separator",
-          index + 1, header.size() + 1, header.size());
+    if (const auto valid = check_row_length(rows[index], index, header); !valid) {
+      return tl::unexpected(valid.error());
     }
     const auto frame_count = parse_frame_count(get_field(kFrameCount));
     if (!frame_count) return reject_field(kFrameCount, frame_count.error().message);
@@ -114,19 +111,12 @@ Result<TimingTable> parse_rows(std::vector<CsvRow> rows, std::size_t header_inde
 }
 
 Result<TimingTable> parse_table(std::string_view text, const std::set<std::string>& files) {
-  // The delimiter is the one with which some row is a header. Rows above that one are titles.
-  for (const char delimiter : {',', ';', '\t', '|'}) {
-    auto [rows, status] = parse_csv_rows(text, delimiter);
-    const auto header =
-        std::ranges::find_if(rows, [](const CsvRow& row) { return parse_header(row).has_value(); });
-    if (header == rows.end()) continue;
-    if (!status) return tl::unexpected(status.error());
-    const std::size_t header_index = header - rows.begin();
-    return parse_rows(std::move(rows), header_index, files);
-  }
-  return make_error(
+  auto table = parse_csv_table(
+      text, [](const CsvRow& row) { return parse_header(row).has_value(); },
       "no row has each of the headers file, frame_count and frame_rate once; the table must be CSV "
       "in UTF-8");
+  if (!table) return tl::unexpected(table.error());
+  return parse_rows(std::move(table->rows), table->header_index, files);
 }
 
 }  // namespace

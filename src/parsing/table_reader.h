@@ -41,13 +41,26 @@ class TableReader {
                                        const std::optional<std::string>& fallback = {}) const;
   /// A string that needs no quoting as a file name, a TOML key, a URL segment or a CSV field.
   [[nodiscard]] std::string get_name(std::string_view key) const;
+  /// A string, which may be empty, or the shortest decimal form of a number.
+  [[nodiscard]] std::string get_text(std::string_view key) const;
+  /// One string, or an array of at least one.
+  [[nodiscard]] std::vector<std::string> get_strings(std::string_view key) const;
   /// A string or a number.
   [[nodiscard]] FrameRate get_frame_rate(std::string_view key) const;
   [[nodiscard]] TableReader get_table(std::string_view key) const;
   /// An array of 1 to `max_count` tables.
   [[nodiscard]] std::vector<TableReader> get_tables(std::string_view key,
                                                     std::size_t max_count) const;
+  /// The same, but the array may be empty or absent.
+  [[nodiscard]] std::vector<TableReader> get_optional_tables(std::string_view key,
+                                                             std::size_t max_count) const;
 
+  /// Returns the value of `result`, or throws its error as that of `key`.
+  template <typename Value>
+  [[nodiscard]] Value require_value(std::string_view key, Result<Value> result) const {
+    if (!result) reject_key(key, "is invalid: " + result.error().message);
+    return *std::move(result);
+  }
   /// Throws "`key` `problem`" with the line of `key`, or that of the table if `key` is absent.
   [[noreturn]] void reject_key(std::string_view key, std::string_view problem) const;
 
@@ -59,7 +72,12 @@ class TableReader {
   std::string prefix_;
 };
 
-/// Parses a file, checks that its key `version` equals `version`, and calls `read_root`.
+/// Parses `text`, checks that its key `version` equals `version`, and calls `read_root`. An error
+/// starts with "`source_name`:line: ".
+[[nodiscard]] Result<> read_toml_text(std::string_view text, std::string_view source_name,
+                                      std::int64_t version,
+                                      const std::function<void(const TableReader&)>& read_root);
+/// The same for a file of at most 4 MiB.
 [[nodiscard]] Result<> read_toml_file(const std::filesystem::path& path, std::int64_t version,
                                       const std::function<void(const TableReader&)>& read_root);
 

@@ -1,7 +1,8 @@
-#include "staging/csv_rows.h"
+#include "parsing/csv_rows.h"
 
 #include <csv.h>
 
+#include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
 
@@ -17,7 +18,11 @@ void append_row(int /*terminator*/, void* rows) {
   static_cast<std::vector<CsvRow>*>(rows)->emplace_back();
 }
 
-}  // namespace
+struct CsvRows {
+  std::vector<CsvRow> rows;
+  /// A quoting error, before which `rows` ends.
+  Result<> status;
+};
 
 CsvRows parse_csv_rows(std::string_view text, char delimiter) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
@@ -39,6 +44,32 @@ CsvRows parse_csv_rows(std::string_view text, char delimiter) {
   csv_free(&parser);
   rows.pop_back();
   return result;
+}
+
+}  // namespace
+
+Result<CsvTable> parse_csv_table(std::string_view text,
+                                 const std::function<bool(const CsvRow&)>& is_header,
+                                 std::string_view missing_header_message) {
+  for (const char delimiter : {',', ';', '\t', '|'}) {
+    auto [rows, status] = parse_csv_rows(text, delimiter);
+    const std::size_t header_index = std::ranges::find_if(rows, is_header) - rows.begin();
+    if (header_index == rows.size()) continue;
+    if (!status) return tl::unexpected(status.error());
+    return CsvTable{std::move(rows), header_index, delimiter};
+  }
+  return make_error("{}", missing_header_message);
+}
+
+Result<> check_row_length(const CsvRow& row, std::size_t row_index, const CsvRow& header) {
+  for (std::size_t index = header.size(); index < row.size(); ++index) {
+    if (row[index].empty()) continue;
+    return make_error(
+        "row {}, column {}: the header has only {} columns; quote fields that contain the "
+        "separator",
+        row_index + 1, index + 1, header.size());
+  }
+  return {};
 }
 
 }  // namespace cuelock

@@ -1,4 +1,4 @@
-#include "config/table_reader.h"
+#include "parsing/table_reader.h"
 
 #include <fmt/format.h>
 
@@ -91,11 +91,25 @@ std::string TableReader::get_name(std::string_view key) const {
   return name;
 }
 
+std::string TableReader::get_text(std::string_view key) const {
+  if (const auto* integer = table_->get_as<std::int64_t>(key))
+    return fmt::to_string(integer->get());
+  if (const auto* number = table_->get_as<double>(key)) return fmt::to_string(number->get());
+  return get_node<std::string>(key, "a number or a string in quotes").get();
+}
+
+std::vector<std::string> TableReader::get_strings(std::string_view key) const {
+  const auto* const array = table_->get_as<toml::array>(key);
+  if (array == nullptr) return {get_string(key)};
+  if (!array->is_homogeneous<std::string>())
+    reject_key(key, "must hold one or more strings in quotes");
+  std::vector<std::string> strings;
+  for (const toml::node& element : *array) strings.push_back(element.as_string()->get());
+  return strings;
+}
+
 FrameRate TableReader::get_frame_rate(std::string_view key) const {
-  const std::optional<double> number = (*table_)[key].value<double>();
-  const auto rate = parse_frame_rate(number ? fmt::format("{}", *number) : get_string(key));
-  if (!rate) reject_key(key, "is invalid: " + rate.error().message);
-  return *rate;
+  return require_value(key, parse_frame_rate(get_text(key)));
 }
 
 TableReader TableReader::get_table(std::string_view key) const {
@@ -115,17 +129,22 @@ std::vector<TableReader> TableReader::get_tables(std::string_view key,
   return tables;
 }
 
+std::vector<TableReader> TableReader::get_optional_tables(std::string_view key,
+                                                          std::size_t max_count) const {
+  const auto* const array = table_->get_as<toml::array>(key);
+  if (!contains(key) || (array != nullptr && array->empty())) return {};
+  return get_tables(key, max_count);
+}
+
 void TableReader::reject_key(std::string_view key, std::string_view problem) const {
   const toml::node* const node = contains(key) ? table_->get(key) : table_;
   throw toml::parse_error(fmt::format("{}{} {}", prefix_, key, problem).c_str(), node->source());
 }
 
-Result<> read_toml_file(const std::filesystem::path& path, std::int64_t version,
+Result<> read_toml_text(std::string_view text, std::string_view source_name, std::int64_t version,
                         const std::function<void(const TableReader&)>& read_root) {
-  const auto text = read_file(path, kMaxTomlBytes);
-  if (!text) return tl::unexpected(text.error());
   try {
-    const toml::table table = parse_toml(*text);
+    const toml::table table = parse_toml(text);
     const TableReader root(table);
     if (const auto actual = root.get_integer("version", {1, INT32_MAX}); actual != version) {
       root.reject_key("version", fmt::format("is {}; this program reads only {}", actual, version));
@@ -133,8 +152,15 @@ Result<> read_toml_file(const std::filesystem::path& path, std::int64_t version,
     read_root(root);
     return {};
   } catch (const toml::parse_error& error) {
-    return make_error("{}:{}: {}", path.string(), error.source().begin.line, error.description());
+    return make_error("{}:{}: {}", source_name, error.source().begin.line, error.description());
   }
+}
+
+Result<> read_toml_file(const std::filesystem::path& path, std::int64_t version,
+                        const std::function<void(const TableReader&)>& read_root) {
+  return read_file(path, kMaxTomlBytes).and_then([&](const std::string& text) {
+    return read_toml_text(text, path.string(), version, read_root);
+  });
 }
 
 }  // namespace cuelock

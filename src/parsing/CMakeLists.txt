@@ -1,0 +1,2 @@
+cuelock_add_component(parsing
+  DEPENDS cuelock_system ${csv_library} PkgConfig::utf8proc tomlplusplus::tomlplusplus)
