@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "config/control_config.h"
 #include "media/chunk_table.h"
 #include "model/rig.h"
 
@@ -62,6 +63,7 @@ struct ClusterConfig {
   /// In bytes per second, for all players of a host together. 0 is unthrottled.
   std::int64_t verify_rate = kDefaultVerifyRate;
   std::int64_t repair_rate = kDefaultRepairRate;
+  ControlConfig control;
 
   ClusterKey cluster_key{};
   std::string operator_token;

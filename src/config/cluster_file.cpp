@@ -220,10 +220,11 @@ Result<ClusterConfig> read_cluster_file(const std::filesystem::path& directory) 
   const auto read_root = [&](const TableReader& root) {
     root.reject_unknown_keys({"version", "cluster_id", "frame_rate", "lead_frames", "decode_us",
                               "split_player_cores", "verify_mb_per_second", "repair_mb_per_second",
-                              "surfaces", "nodes"});
+                              "surfaces", "nodes", "control"});
     read_settings(root, config);
     config.rig.surfaces = read_surfaces(root);
     read_nodes(root, config);
+    config.control = read_control_config(root, config);
   };
   return read_toml_file(directory / kFileName, kFormatVersion, read_root).map([&] {
     return std::move(config);
