@@ -1,12 +1,11 @@
 # A node wakes with cold caches, and each call into another shared object touches several more
 # pages. The libraries that every wake-up uses are therefore linked statically.
-set(Protobuf_USE_STATIC_LIBS ON)
 find_package(Boost 1.81 REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(GTest REQUIRED)
 find_package(PkgConfig REQUIRED)
-find_package(Protobuf REQUIRED)
+find_path(protozero_directory protozero/pbf_reader.hpp REQUIRED)
 find_package(rapidcheck REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)

@@ -102,7 +102,7 @@ void Host::enqueue_message(GlobalTime arrival, NodeId sender, Incarnation sender
   }
   messages_.insert(std::ranges::upper_bound(messages_, arrival, {}, &QueuedMessage::arrival),
                    {arrival, sender, sender_incarnation, std::move(message), delivery});
-  if (delivery == Delivery::kUrgent) request_poll(arrival);
+  if (delivery != Delivery::kDeferred) request_poll(arrival);
 }
 
 void Host::enqueue_request(AttemptId attempt, Request request) {
@@ -172,7 +172,8 @@ const PollOutput& Host::poll_process() {
   poll_time_ = kNever;
   wake_latency_ = random_.draw_duration(kMinWakeLatency, kMaxWakeLatency);
   request_poll(clock_.to_global_time(context.wake_time));
-  const auto urgent = std::ranges::find(messages_, Delivery::kUrgent, &QueuedMessage::delivery);
+  const auto urgent = std::ranges::find_if(
+      messages_, [](const auto& queued) { return queued.delivery != Delivery::kDeferred; });
   if (urgent != messages_.end()) request_poll(urgent->arrival);
   return output_;
 }

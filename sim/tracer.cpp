@@ -79,6 +79,12 @@ std::string format_message(const SinkStatus& status) {
                      format_term(status.term), status.presenting);
 }
 
+std::string format_message(const auto& /*message*/) {
+  return "other";
+}
+std::string format_command(const auto& /*command*/) {
+  return "other";
+}
 std::string format_message(const FeedUpdate& update) {
   return fmt::format("FeedUpdate previous={} entries={} target={} release={}",
                      format_position(update.slice.previous), update.slice.entries.size(),

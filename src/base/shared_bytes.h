@@ -16,10 +16,17 @@ class SharedBytes {
   [[nodiscard]] std::string_view get_view() const { return view_; }
   [[nodiscard]] std::size_t size() const { return view_.size(); }
 
+  /// `range` must be within this one.
+  [[nodiscard]] SharedBytes share_range(std::string_view range) const {
+    SharedBytes shared;
+    if (range.empty()) return shared;
+    shared.buffer_ = buffer_;
+    shared.view_ = range;
+    return shared;
+  }
   /// Removes and returns at most `count` bytes from the front.
   SharedBytes take_prefix(std::size_t count) {
-    auto prefix = *this;
-    prefix.view_ = view_.substr(0, count);
+    auto prefix = share_range(view_.substr(0, count));
     view_.remove_prefix(prefix.size());
     return prefix;
   }

@@ -50,6 +50,8 @@ void add_init_command(CLI::App& program) {
                      "Total size of the assets; each has at least 600 frames of 4,096 bytes");
   command.add_option("--lead-frames", options.lead_frames,
                      "Frames from a cue's arrival to its start; default: at least 3 and 50 ms");
+  command.add_option("--render-window-us", options.render_window_us,
+                     "Microseconds from rendering a frame to presenting it; default: a whole tick");
   command.add_option("--decode-us", options.decode_us, "CPU microseconds per player and frame")
       ->capture_default_str();
 }

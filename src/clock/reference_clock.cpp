@@ -70,13 +70,13 @@ std::optional<ShowTime> ReferenceClock::choose_start_time() {
   if (!marked_time_ && answered_voters_.count() <= context_.rig.voter_count / 2) {
     return std::nullopt;
   }
-  if (!best_sample_ && !marked_time_ && bound_.limit > ShowTime())
-    return bound_.limit + kLostStateMargin;
+  if (best_sample_)
+    return std::max(marked_time_.value_or(ShowTime()),
+                    ClockEstimator(*best_sample_).to_show_time(context_.now));
   // With a marker, a new era does not jump ahead: voters may never learn of it, and a later sink
   // could then inherit the old era from a survivor.
-  return std::max(marked_time_.value_or(ShowTime()),
-                  best_sample_ ? ClockEstimator(*best_sample_).to_show_time(context_.now)
-                               : bound_.era + (marked_time_ ? 1ns : 0ns));
+  if (marked_time_) return std::max(*marked_time_, bound_.era + 1ns);
+  return bound_.limit > ShowTime() ? bound_.limit + kLostStateMargin : bound_.era;
 }
 
 void ReferenceClock::probe_nodes() {

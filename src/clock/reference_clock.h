@@ -22,6 +22,9 @@ class ReferenceClock {
   [[nodiscard]] bool is_running() const { return running_; }
   /// True if the marker or another node has outlived the previous sink process.
   [[nodiscard]] bool is_show_in_progress() const { return marked_time_ || best_sample_; }
+  /// True if a node that kept running has supplied the time.
+  [[nodiscard]] bool is_inherited() const { return best_sample_.has_value(); }
+  [[nodiscard]] bool is_first_start() const { return !is_inherited() && bound_.era == ShowTime(); }
   [[nodiscard]] const ClockBound& get_bound() const { return bound_; }
 
   /// These two require `is_running()`.

@@ -29,9 +29,11 @@ cluster_id = "{}"
 frame_rate = "{}"
 # A cue that arrives during frame n runs at frame n + lead_frames.
 lead_frames = {}
+# How long before its presentation a frame is rendered, in microseconds. 0 is a whole tick.
+render_window_us = {}
 # The CPU time that each player spends on decoding one frame, in microseconds.
 decode_us = {}
-# Runs the two players of a surface on different halves of the cores.
+# Runs the two players of a surface on different halves of the cores, and all players in turn.
 # Set it to false when they are on different machines.
 split_player_cores = {}
 # The rates of media verification and repair, shared by the players of a machine. 0 is unthrottled.
@@ -157,8 +159,9 @@ std::vector<Surface> read_surfaces(const TableReader& root) {
   std::vector<Surface> surfaces;
   std::set<std::string> names;
   for (const TableReader& table : root.get_tables("surfaces", kMaxSurfaceCount)) {
-    table.reject_unknown_keys({"name", "optional"});
-    surfaces.push_back({table.get_name("name"), table.get_boolean("optional", false)});
+    table.reject_unknown_keys({"name", "optional", "output_delay_frames"});
+    surfaces.push_back({table.get_name("name"), table.get_boolean("optional", false),
+                        table.get_integer("output_delay_frames", {0, kMaxOutputDelayFrames}, 0)});
     if (!names.insert(surfaces.back().name).second) table.reject_key("name", "is a duplicate");
   }
   return surfaces;
@@ -169,6 +172,8 @@ void read_settings(const TableReader& root, ClusterConfig& config) {
   config.rig.frame_rate = root.get_frame_rate("frame_rate");
   config.rig.lead_frames = root.get_integer("lead_frames", {kMinLeadFrames, kMaxLeadFrames},
                                             get_default_lead_frames(config.rig.frame_rate));
+  config.rig.render_window =
+      1us * root.get_integer("render_window_us", {0, get_max_decode_us(config.rig.frame_rate)}, 0);
   config.decode_us = root.get_integer("decode_us", {0, get_max_decode_us(config.rig.frame_rate)},
                                       kDefaultDecodeUs);
   config.split_player_cores = root.get_boolean("split_player_cores", false);
@@ -218,9 +223,10 @@ NodeConfig make_default_node(const Rig& rig, NodeId node) {
 Result<ClusterConfig> read_cluster_file(const std::filesystem::path& directory) {
   ClusterConfig config{.directory = directory};
   const auto read_root = [&](const TableReader& root) {
-    root.reject_unknown_keys({"version", "cluster_id", "frame_rate", "lead_frames", "decode_us",
-                              "split_player_cores", "verify_mb_per_second", "repair_mb_per_second",
-                              "surfaces", "nodes", "control"});
+    root.reject_unknown_keys({"version", "cluster_id", "frame_rate", "lead_frames",
+                              "render_window_us", "decode_us", "split_player_cores",
+                              "verify_mb_per_second", "repair_mb_per_second", "surfaces", "nodes",
+                              "control"});
     read_settings(root, config);
     config.rig.surfaces = read_surfaces(root);
     read_nodes(root, config);
@@ -232,16 +238,17 @@ Result<ClusterConfig> read_cluster_file(const std::filesystem::path& directory) 
 }
 
 void write_cluster_file(const ClusterConfig& config) {
-  std::string text = fmt::format(kSettingsTemplate, kFormatVersion, config.cluster_id,
-                                 format_frame_rate(config.rig.frame_rate), config.rig.lead_frames,
-                                 config.decode_us, config.split_player_cores,
-                                 config.verify_rate / kMegabyte, config.repair_rate / kMegabyte);
+  std::string text =
+      fmt::format(kSettingsTemplate, kFormatVersion, config.cluster_id,
+                  format_frame_rate(config.rig.frame_rate), config.rig.lead_frames,
+                  config.rig.render_window / 1us, config.decode_us, config.split_player_cores,
+                  config.verify_rate / kMegabyte, config.repair_rate / kMegabyte);
   text +=
       "\n# The cue log refers to surfaces by their order here. An optional surface leaves\n"
       "# service by itself while it is dark; any other blocks the cues that address it.";
   for (const Surface& surface : config.rig.surfaces) {
-    text +=
-        fmt::format("\n[[surfaces]]\nname = {:?}\noptional = {}\n", surface.name, surface.optional);
+    text += fmt::format("\n[[surfaces]]\nname = {:?}\noptional = {}\noutput_delay_frames = {}\n",
+                        surface.name, surface.optional, surface.output_delay_frames);
   }
   text += "\n# A host is an IPv4 address or a name. Directories are relative to this file.";
   for (const NodeConfig& node : config.nodes) text += format_node(node);

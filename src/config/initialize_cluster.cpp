@@ -33,6 +33,8 @@ Result<> validate_options(const InitOptions& options) {
         check_range("--media-bytes", options.media_bytes, 0, kMaxMediaBytes),
         check_range("--lead-frames", options.lead_frames.value_or(kMinLeadFrames), kMinLeadFrames,
                     kMaxLeadFrames),
+        check_range("--render-window-us", options.render_window_us, 0,
+                    get_max_decode_us(options.frame_rate)),
         check_range("--decode-us", options.decode_us, 0, get_max_decode_us(options.frame_rate))}) {
     if (!result) return result;
   }
@@ -63,6 +65,7 @@ ClusterConfig make_local_config(const fs::path& directory, const InitOptions& op
   Rig& rig = config.rig;
   rig.voter_count = options.voter_count;
   rig.frame_rate = options.frame_rate;
+  rig.render_window = 1us * options.render_window_us;
   rig.lead_frames = options.lead_frames.value_or(get_default_lead_frames(options.frame_rate));
   for (std::size_t index = 0; index < options.surface_count; ++index) {
     rig.surfaces.push_back({fmt::format("surface-{}", index)});

@@ -22,6 +22,7 @@ struct InitOptions {
   std::uint64_t media_bytes = 0;
   /// By default the smallest lead of at least 3 frames and 50 ms.
   std::optional<std::int64_t> lead_frames;
+  std::int64_t render_window_us = 0;
   std::int64_t decode_us = kDefaultDecodeUs;
 };
 

@@ -9,8 +9,11 @@ constexpr Duration kRequestInterval = 5ms;
 
 }  // namespace
 
-Candidate::Candidate(NodeContext& context, VoterStore& store)
-    : context_(context), store_(store), highest_term_(store.get_term()) {}
+Candidate::Candidate(NodeContext& context, VoterStore& store, bool leader_exited)
+    : context_(context),
+      store_(store),
+      leader_exited_(leader_exited),
+      highest_term_(store.get_term()) {}
 
 void Candidate::start_vote(QuorumRule rule) {
   if (rule == QuorumRule::kCold) context_.record_event("cold_election");
@@ -50,7 +53,8 @@ bool Candidate::poll(const RecoveryPermission& permission) {
     for (const auto voter : context_.rig.list_nodes(Role::kVoter)) {
       if (voter == context_.id || ballot_.supporters.at(voter.value)) continue;
       context_.send_message(
-          voter, VoteRequest{store_.get_term(), store_.get_log().get_last_position(), !voting_});
+          voter, VoteRequest{store_.get_term(), store_.get_log().get_last_position(), !voting_,
+                             leader_exited_});
     }
   }
   return false;

@@ -17,7 +17,7 @@ struct RecoveryPermission {
 /// rule can be met; the vote follows only if one can.
 class Candidate {
  public:
-  Candidate(NodeContext& context, VoterStore& store);
+  Candidate(NodeContext& context, VoterStore& store, bool leader_exited = false);
 
   /// Raises the term and requests votes.
   void start_vote(QuorumRule rule);
@@ -34,6 +34,7 @@ class Candidate {
 
   NodeContext& context_;
   VoterStore& store_;
+  bool leader_exited_;
   bool voting_ = false;
   Ballot ballot_;
   Term highest_term_;

@@ -1,9 +1,10 @@
 #include "consensus/leader.h"
 
+#include "consensus/election_timer.h"
+
 namespace cuelock {
 namespace {
 
-constexpr Duration kHeartbeatInterval = 5ms;
 constexpr Duration kHealthTimeout = 50ms;
 constexpr Duration kQuorumTimeout = 150ms;
 /// Every later datagram of a train with a gap is rejected too; one rewind answers them all.

@@ -8,6 +8,7 @@ namespace {
 
 /// How far a follower with a conflicting entry asks the leader to go back per round trip.
 constexpr std::int64_t kBacktrackEntryCount = 256;
+constexpr Duration kProbeInterval = 1ms;
 
 }  // namespace
 
@@ -43,8 +44,10 @@ void Raft::receive_message(const Origin& origin, const Message& message) {
 }
 
 void Raft::handle_pre_vote(const Origin& origin, const VoteRequest& request) {
-  const bool granted = !is_leader() && !timer_.is_leader_expected() &&
-                       request.last_position >= store_.get_log().get_last_position();
+  const bool granted =
+      !is_leader() &&
+      !timer_.is_leader_expected(request.leader_exited && request.term == store_.get_term()) &&
+      request.last_position >= store_.get_log().get_last_position();
   context_.send_message(origin.node, VoteReply{store_.get_term(), origin.incarnation, true, granted,
                                                store_.get_standing()});
 }
@@ -193,11 +196,16 @@ void Raft::send_replies(Follower& follower) {
   // This reply need not wait for the term to be synced: the leader counts only entries of its own
   // term, and the record that stores one also stores the term.
   const auto durable_index = std::min(follower.received_index, store_.get_durable().last_index);
-  if (follower.leader && (follower.reply_due || durable_index > follower.reported_durable_index)) {
+  // A silent leader's host tells whether its process has ended, long before the election timeout.
+  const bool probe_due = follower.leader && context_.check_deadline(timer_.get_overdue_time()) &&
+                         context_.check_interval(follower.next_probe_time, kProbeInterval);
+  if (follower.leader &&
+      (follower.reply_due || probe_due || durable_index > follower.reported_durable_index)) {
     context_.send_message(
         *follower.leader,
         AppendReply{state.term, follower.received_index, durable_index, follower.resend_after,
-                    store_.get_standing(), store_.get_sync_duration()});
+                    store_.get_standing(), store_.get_sync_duration()},
+        probe_due ? Delivery::kProbe : Delivery::kUrgent);
     follower.reply_due = false;
     follower.resend_after.reset();
     follower.reported_durable_index = durable_index;
@@ -210,6 +218,10 @@ void Raft::observe_term(Term term) {
   state.term = term;
   state.voted_for = {};
   step_down();
+}
+
+void Raft::observe_unreachable(NodeId node) {
+  if (get_leader() == node) timer_.observe_leader_exit();
 }
 
 void Raft::step_down() {

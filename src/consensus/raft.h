@@ -28,6 +28,7 @@ class Raft {
   /// Becomes a follower if `term` is higher than this voter's.
   void observe_term(Term term);
   void step_down();
+  void observe_unreachable(NodeId node);
   /// Merges released entries that come from the sink. Requires that there is no leader.
   void adopt_released_slice(const LogSlice& slice);
 
@@ -48,6 +49,7 @@ class Raft {
     LogIndex readmit_index;
     std::optional<LogIndex> resend_after;
     bool reply_due = false;
+    LocalTime next_probe_time = kDistantPast;
     /// The candidate that gets this voter's reply when the vote is durable.
     std::optional<NodeId> waiting_candidate;
   };

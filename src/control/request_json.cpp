@@ -143,6 +143,7 @@ boost::json::object encode_request(const Request& request, const Rig& rig) {
   }
   std::visit(
       Overloaded{
+          [](const auto&) {},
           [&](const Cue& cue) { json["actions"] = encode_actions(cue, rig); },
           [&](const Cancel& cancel) { json["target_request_id"] = cancel.target_request_id; },
           [&](const MediaSwitch& media) {

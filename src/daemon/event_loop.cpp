@@ -30,6 +30,7 @@ EventLoop::EventLoop(const ClusterConfig& config, NodeId id, std::span<const soc
 void EventLoop::run_steps(Node& node, const std::function<void()>& poll_node) {
   for (bool running = true; running; running = wait_for_input()) {
     transport_.receive_messages(node);
+    if (has_probe_error_) transport_.receive_probe_error(node);
     context_.wake_time = kDistantFuture;
     poll_node();
     transport_.send_messages();
@@ -38,13 +39,15 @@ void EventLoop::run_steps(Node& node, const std::function<void()>& poll_node) {
 }
 
 bool EventLoop::wait_for_input() {
-  std::array<pollfd, 3> descriptors{{{transport_.get_descriptor(), POLLIN},
+  std::array<pollfd, 4> descriptors{{{transport_.get_descriptor(), POLLIN},
                                      {notifier_.get_descriptor(), POLLIN},
-                                     {termination_.get_descriptor(), POLLIN}}};
+                                     {termination_.get_descriptor(), POLLIN},
+                                     {transport_.get_probe_descriptor()}}};
   const auto timeout = to_timespec(context_.wake_time - read_monotonic_clock());
   const int result = ::ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
   if (errno != EINTR) check_system_call(result, "ppoll");
   if (descriptors[1].revents != 0) notifier_.consume_notifications();
+  has_probe_error_ = descriptors[3].revents != 0;
   return descriptors[2].revents == 0;
 }
 

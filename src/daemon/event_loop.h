@@ -33,6 +33,7 @@ class EventLoop {
   NodeContext context_;
   Transport transport_;
   Notifier notifier_;
+  bool has_probe_error_ = false;
 };
 
 }  // namespace cuelock

@@ -27,6 +27,18 @@ class MeasuredRenderer final : public Renderer {
   Duration& cpu_time_;
 };
 
+/// Players that share a machine render in turn. If they all started together, they would occupy
+/// every core for several milliseconds of each tick, and every cue would wait for that.
+Duration get_render_offset(const ClusterConfig& config, NodeId id) {
+  constexpr Duration kMaxInterval = 100us;
+  if (!config.split_player_cores) return {};
+  const auto& rig = config.rig;
+  const auto player_count = static_cast<std::int64_t>(rig.surfaces.size() * kSlotCount);
+  const auto rank = static_cast<std::int64_t>((rig.get_slot(id) * rig.surfaces.size()) +
+                                              rig.get_surface(id).value);
+  return rank * std::min(kMaxInterval, rig.get_render_window() / 2 / player_count);
+}
+
 }  // namespace
 
 Result<> run_player(const ClusterConfig& config, NodeId id, std::span<const sockaddr_in> addresses,
@@ -43,7 +55,7 @@ Result<> run_player(const ClusterConfig& config, NodeId id, std::span<const sock
                              loop.make_waker());
   MediaCache media(library, supervisor.make_cache_callbacks());
 
-  Player player(loop.get_context(), media, renderer);
+  Player player(loop.get_context(), media, renderer, get_render_offset(config, id));
   loop.run_steps(player, [&] {
     media.begin_poll(loop.get_context().now);
     player.poll();

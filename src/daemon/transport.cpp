@@ -26,9 +26,27 @@ Transport::Transport(NodeContext& context, const SecureChannel::Key& key,
       socket_(addresses[context.id.value], kMaxDatagramBytes),
       deferred_socket_(get_deferred_address(addresses[context.id.value]), kMaxDatagramBytes),
       channel_(key, context.rig, context.id, context.incarnation) {
+  if (context.rig.get_role(context.id) == Role::kVoter) {
+    auto address = addresses[context.id.value];
+    address.sin_port = 0;
+    probe_socket_.emplace(address, kMaxDatagramBytes).enable_error_queue();
+  }
   for (const auto& address : addresses) {
     const NodeId destination(routes_.size());
-    routes_.push_back({{{destination, address}, {destination, get_deferred_address(address)}}});
+    routes_.push_back({{{destination, address, &socket_},
+                        {destination, get_deferred_address(address), &socket_},
+                        {destination, address, probe_socket_ ? &*probe_socket_ : &socket_}}});
+  }
+}
+
+void Transport::receive_probe_error(Node& node) {
+  const auto refused = probe_socket_ ? probe_socket_->take_refused_address() : std::nullopt;
+  if (!refused) return;
+  for (const auto voter : context_.rig.list_nodes(Role::kVoter)) {
+    const auto& address = get_route(voter, Delivery::kProbe).address;
+    if (address.sin_addr.s_addr == refused->sin_addr.s_addr &&
+        address.sin_port == refused->sin_port)
+      node.observe_unreachable(voter);
   }
 }
 

@@ -10,7 +10,8 @@
 namespace cuelock {
 
 /// Carries one node's messages as authenticated UDP datagrams. Deferred messages use a second
-/// socket, on which the event loop does not wait.
+/// socket, on which the event loop does not wait. Probes leave from a third, which gets their
+/// errors.
 class Transport {
  public:
   /// `addresses` is indexed by NodeId.
@@ -22,12 +23,19 @@ class Transport {
   /// Sends and clears the outbox.
   void send_messages();
 
+  /// Call this when the probe socket has an error.
+  void receive_probe_error(Node& node);
+
+  [[nodiscard]] int get_probe_descriptor() const {
+    return probe_socket_ ? probe_socket_->get_descriptor() : -1;
+  }
   [[nodiscard]] int get_descriptor() const { return socket_.get_descriptor(); }
 
  private:
   struct Route {
     NodeId destination;
     sockaddr_in address;
+    UdpSocket* socket = nullptr;
     /// The messages of the last flush that had any for this route. They are sent again if the peer
     /// turns out to have restarted, which saves the protocol a timeout.
     std::vector<std::shared_ptr<const std::string>> messages;
@@ -44,9 +52,10 @@ class Transport {
 
   NodeContext& context_;
   /// Indexed by NodeId, then by Delivery.
-  std::vector<std::array<Route, 2>> routes_;
+  std::vector<std::array<Route, 3>> routes_;
   UdpSocket socket_;
   UdpSocket deferred_socket_;
+  std::optional<UdpSocket> probe_socket_;  ///< Only voters have one.
   SecureChannel channel_;
 
   std::uint64_t flush_number_ = 0;

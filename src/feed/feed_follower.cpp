@@ -1,11 +1,15 @@
 #include "feed/feed_follower.h"
 
+#include "wire/projection.h"
+
 namespace cuelock {
 namespace {
 
 constexpr int kMaxBatchesPerTick = 16;
 /// A player keeps this many snapshot intervals of older entries, for a sink whose disk is behind.
 constexpr std::int64_t kRetainedIntervalCount = 32;
+/// The sink settles for a player's log only if no voter has sent it entries for this long.
+constexpr Duration kPlayerSourceDelay = 50ms;
 
 std::vector<NodeId> list_fallback_sources(const Rig& rig, NodeId id) {
   auto sources = rig.list_nodes(Role::kVoter);
@@ -29,6 +33,29 @@ FeedFollower::FeedFollower(NodeContext& context, Log initial_log)
       server_(context, log_, snapshots_) {}
 
 void FeedFollower::receive_update(NodeId source, const FeedUpdate& update, LogPosition release) {
+  if (update.projection.size() == 0) {
+    if (!update.slice.entries.empty() && log_.can_attach(update.slice.previous))
+      voter_feed_time_ = context_.now;
+    merge_update(source, update, release);
+    if (backfill_ && backfill_->receive_update(source, update)) backfill_.reset();
+    return;
+  }
+  FeedUpdate expanded{{update.slice.previous, expand_projection(update.projection)},
+                      update.target,
+                      update.release,
+                      update.continued};
+  if (!is_sink()) {
+    merge_update(source, expanded, release);
+  } else if (needs_player_source(release) && log_.can_attach(update.slice.previous)) {
+    // The sink cannot release a projected cue, because it does not know the cue's surfaces.
+    expanded.slice.truncate_after(release.index);
+    if (!backfill_) backfill_.emplace(context_, log_);
+    merge_update(source, expanded, release);
+    backfill_->set_target(log_.get_last_index());
+  }
+}
+
+void FeedFollower::merge_update(NodeId source, const FeedUpdate& update, LogPosition release) {
   const auto previous_last = log_.get_last_position();
   if (contradicts_snapshot(update, release)) log_ = {};
   if (can_merge(update, release)) log_.merge_slice(update.slice);
@@ -39,16 +66,22 @@ void FeedFollower::receive_update(NodeId source, const FeedUpdate& update, LogPo
     snapshots_.install_snapshot(std::nullopt);
   }
   fetcher_.observe_update(source, update, log_.get_last_position() != previous_last);
-  if (backfill_) backfill_->receive_update(source, update);
-  if (log_.get_base() == LogPosition()) backfill_.reset();
 }
 
-void FeedFollower::receive_snapshot(const Snapshot& snapshot) {
-  if (snapshot.position <= log_.get_last_position()) return;
+void FeedFollower::receive_snapshot(const Snapshot& snapshot, LogPosition release) {
+  if (snapshot.position <= log_.get_last_position() || (is_sink() && !needs_player_source(release)))
+    return;
   context_.record_event("snapshot_installed");
+  if (is_sink()) {
+    if (!backfill_) backfill_.emplace(context_, log_);
+    backfill_->set_target(snapshot.position.index);
+  }
   log_ = Log(snapshot.position);
   snapshots_.install_snapshot(snapshot);
-  if (context_.id == context_.rig.get_sink()) backfill_.emplace(context_, log_);
+}
+
+void FeedFollower::serve_fetch(NodeId requester, const FetchRequest& request, LogPosition release) {
+  server_.serve_fetch(requester, request, release, get_partial_index());
 }
 
 void FeedFollower::poll(LogPosition release) {
@@ -61,9 +94,13 @@ void FeedFollower::compact_log(LogPosition release) {
   for (int count = 0; count < kMaxBatchesPerTick; ++count) {
     if (!snapshots_.fold_batch(release.index)) break;
   }
-  if (context_.id == context_.rig.get_sink()) return;
+  if (is_sink()) return;
   log_.discard_through(snapshots_.get_position().index -
                        (kRetainedIntervalCount * context_.rig.snapshot_interval));
+}
+
+bool FeedFollower::needs_player_source(LogPosition release) const {
+  return !log_.contains(release) && context_.now - voter_feed_time_ > kPlayerSourceDelay;
 }
 
 bool FeedFollower::contradicts_snapshot(const FeedUpdate& update, LogPosition release) const {

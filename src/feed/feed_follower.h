@@ -14,18 +14,25 @@ class FeedFollower {
   /// `release` is this node's release, which only a later release may contradict.
   void receive_update(NodeId source, const FeedUpdate& update, LogPosition release);
 
-  void receive_snapshot(const Snapshot& snapshot);
+  void receive_snapshot(const Snapshot& snapshot, LogPosition release);
+  void serve_fetch(NodeId requester, const FetchRequest& request, LogPosition release);
   /// Fetches what the log lacks, including `release`.
   void poll(LogPosition release);
   /// Advances the snapshot towards `release`. A player also discards old entries.
   void compact_log(LogPosition release);
 
   [[nodiscard]] const SnapshotBuilder& get_snapshots() const { return snapshots_; }
-  [[nodiscard]] FeedServer& get_server() { return server_; }
+  /// On a sink that has resumed from a player: the last entry that may be incomplete. Otherwise 0.
+  [[nodiscard]] LogIndex get_partial_index() const {
+    return backfill_ ? backfill_->get_target() : LogIndex();
+  }
   [[nodiscard]] const Log& get_log() const { return log_; }
   [[nodiscard]] Fetcher& get_fetcher() { return fetcher_; }
 
  private:
+  [[nodiscard]] bool is_sink() const { return context_.id == context_.rig.get_sink(); }
+  void merge_update(NodeId source, const FeedUpdate& update, LogPosition release);
+  [[nodiscard]] bool needs_player_source(LogPosition release) const;
   /// True if the sender of `update` has released a log that does not pass through this snapshot.
   [[nodiscard]] bool contradicts_snapshot(const FeedUpdate& update, LogPosition release) const;
   [[nodiscard]] bool can_merge(const FeedUpdate& update, LogPosition release) const;
@@ -35,7 +42,7 @@ class FeedFollower {
   SnapshotBuilder snapshots_;
   Fetcher fetcher_;
   FeedServer server_;
-  /// Set on a sink whose log starts at a snapshot.
+  LocalTime voter_feed_time_ = context_.now;
   std::optional<Backfill> backfill_;
 };
 

@@ -9,43 +9,79 @@ constexpr std::int64_t kMaxUntimedBacklog = 256;
 
 }  // namespace
 
-LogIndex send_train(NodeContext& context, std::span<const NodeId> destinations, const Log& log,
-                    LogIndex after, LogPosition target, LogPosition release, Delivery delivery) {
+LogIndex send_entries(NodeContext& context, NodeId destination, const Log& log, LogIndex after,
+                      LogPosition target, LogPosition release) {
   auto train = log.copy_train(after, target.index);
   const auto last_index = train.back().get_last_index();
   for (auto& slice : train) {
     const bool continued = &slice != &train.back();
-    context.multicast_message(destinations,
-                              FeedUpdate{std::move(slice), target, release, continued}, delivery);
+    context.send_message(destination, FeedUpdate{std::move(slice), target, release, continued});
   }
   return last_index;
 }
 
+void send_projection(NodeContext& context, NodeId destination, const LogProjector& projector,
+                     LogPosition target, LogPosition release, Delivery delivery) {
+  const auto player = destination == context.rig.get_sink() ? context.id : destination;
+  auto train = projector.make_train(context.rig.get_surface(player));
+  for (auto& slice : train) {
+    const bool continued = &slice != &train.back();
+    context.send_message(
+        destination,
+        FeedUpdate{
+            {slice.previous}, target, release, continued, SharedBytes(std::move(slice.bytes))},
+        delivery);
+  }
+}
+
 FeedPublisher::FeedPublisher(NodeContext& context, const Log& log,
                              const std::vector<SurfaceStatus>& surfaces)
-    : context_(context), log_(log), surfaces_(surfaces), published_(log.get_last_position()) {}
+    : context_(context),
+      log_(log),
+      surfaces_(surfaces),
+      sink_position_(log.get_last_position()),
+      player_position_(sink_position_) {}
 
 void FeedPublisher::publish_entries(VoterSet healthy_voters, bool is_leader, LogIndex commit_index,
                                     LogPosition release) {
-  if (!log_.contains(published_)) {
-    published_ = log_.get_position(log_.contains(release) ? release.index : commit_index);
+  for (auto* position : {&sink_position_, &player_position_}) {
+    if (!log_.contains(*position))
+      *position = log_.get_position(log_.contains(release) ? release.index : commit_index);
   }
-  // Untimed entries wait for the next timed one, because each push wakes every player.
-  auto target = log_.find_last_timed(published_.index, log_.get_last_index());
-  if (!target && log_.get_last_index() - published_.index >= kMaxUntimedBacklog)
-    target = log_.get_last_position();
+  const bool healthy = healthy_voters[context_.id.value];
+  if (const auto target = find_target(sink_position_, true)) {
+    const auto after = std::exchange(sink_position_, *target).index;
+    if (healthy && is_leader)
+      sink_position_ = log_.get_position(
+          send_entries(context_, context_.rig.get_sink(), log_, after, *target, release));
+    if (sink_position_ != target) context_.wake_at(context_.now + kTrainInterval);
+  }
+
+  const auto target = find_target(player_position_, false);
   if (!target) return;
-  if (!healthy_voters[context_.id.value]) {
-    published_ = *target;
-    return;
+  const auto after = std::exchange(player_position_, *target).index;
+  if (!healthy) return;
+  const LogProjector projector(log_, after, target->index);
+  // The rest follows by itself. Announcing it would make every player fetch it.
+  player_position_ = log_.get_position(projector.get_last_index());
+  for (const auto delivery : {Delivery::kUrgent, Delivery::kDeferred}) {
+    for (const auto player : list_players(healthy_voters, delivery == Delivery::kUrgent)) {
+      send_projection(context_, player, projector, player_position_, release, delivery);
+    }
   }
-  auto responders = list_players(healthy_voters, true);
-  if (is_leader) responders.insert(responders.begin(), context_.rig.get_sink());
-  send_train(context_, responders, log_, published_.index, *target, release);
-  published_ =
-      log_.get_position(send_train(context_, list_players(healthy_voters, false), log_,
-                                   published_.index, *target, release, Delivery::kDeferred));
-  if (published_ != target) context_.wake_at(context_.now + kTrainInterval);
+  if (player_position_ != target) context_.wake_at(context_.now + kTrainInterval);
+}
+
+std::optional<LogPosition> FeedPublisher::find_target(LogPosition published,
+                                                      bool sends_payloads) const {
+  const auto last = log_.get_last_position();
+  if (last == published) return std::nullopt;
+  if (const auto timed = log_.find_last_timed(published.index, last.index)) return timed;
+  // Untimed entries wait for the next timed one, unless they would delay it.
+  if (last.index - published.index >= kMaxUntimedBacklog ||
+      (sends_payloads && log_.get_entry(last.index).payload.size() > kDatagramPayloadBudget))
+    return last;
+  return std::nullopt;
 }
 
 std::vector<NodeId> FeedPublisher::list_players(VoterSet healthy_voters, bool responders) const {

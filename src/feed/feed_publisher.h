@@ -1,15 +1,17 @@
 #pragma once
 
-#include <span>
-
 #include "model/node.h"
+#include "wire/projection.h"
 
 namespace cuelock {
 
 /// Sends one train of the entries in (`after`, `target`], and returns the index of the last.
-LogIndex send_train(NodeContext& context, std::span<const NodeId> destinations, const Log& log,
-                    LogIndex after, LogPosition target, LogPosition release,
-                    Delivery delivery = Delivery::kUrgent);
+LogIndex send_entries(NodeContext& context, NodeId destination, const Log& log, LogIndex after,
+                      LogPosition target, LogPosition release);
+/// Sends one train to a player, or from a player to the sink.
+void send_projection(NodeContext& context, NodeId destination, const LogProjector& projector,
+                     LogPosition target, LogPosition release,
+                     Delivery delivery = Delivery::kUrgent);
 
 /// Pushes a voter's new entries to its share of the players, once and without acknowledgements.
 class FeedPublisher {
@@ -22,12 +24,17 @@ class FeedPublisher {
                        LogPosition release);
 
  private:
+  /// The position up to which to publish now, if any.
+  [[nodiscard]] std::optional<LogPosition> find_target(LogPosition published,
+                                                       bool sends_payloads) const;
   [[nodiscard]] std::vector<NodeId> list_players(VoterSet healthy_voters, bool responders) const;
 
   NodeContext& context_;
   const Log& log_;
   const std::vector<SurfaceStatus>& surfaces_;
-  LogPosition published_;
+  /// How far the entries have been published.
+  LogPosition sink_position_;
+  LogPosition player_position_;
 };
 
 }  // namespace cuelock

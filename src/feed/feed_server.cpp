@@ -11,14 +11,17 @@ constexpr Duration kBurstDuration = 10ms;
 
 std::int64_t count_extra_datagrams(const Snapshot& snapshot) {
   constexpr std::int64_t kElementsPerDatagram = 64;
-  auto element_count = std::ssize(snapshot.state.media.frame_counts);
-  for (const auto& cue : snapshot.scheduled_cues) element_count += 1 + std::ssize(cue.actions);
+  auto element_count =
+      std::ssize(snapshot.state.media->frame_counts) + (2 * std::ssize(snapshot.scheduled_cues));
+  for (const auto& sequence : snapshot.state.sequences)
+    element_count += 2 * std::ssize(sequence.table->steps);
   return element_count / kElementsPerDatagram;
 }
 
 }  // namespace
 
-void FeedServer::serve_fetch(NodeId requester, const FetchRequest& request, LogPosition release) {
+void FeedServer::serve_fetch(NodeId requester, const FetchRequest& request, LogPosition release,
+                             LogIndex partial_index) {
   auto& reserved_until = reserved_until_.try_emplace(requester, kDistantPast).first->second;
   // The stage is dark while the sink catches up.
   if (reserved_until > context_.now + kBurstDuration && requester != context_.rig.get_sink())
@@ -35,8 +38,13 @@ void FeedServer::serve_fetch(NodeId requester, const FetchRequest& request, LogP
   }
   const auto previous_count = std::ssize(context_.outbox);
   after = send_snapshot(requester, after);
-  if (after < log_.get_base().index) return;
-  send_train(context_, {&requester, 1}, log_, after, target, release);
+  if (after < std::max(log_.get_base().index, partial_index)) return;
+  if (context_.rig.get_role(context_.id) == Role::kPlayer ||
+      context_.rig.get_role(requester) == Role::kPlayer) {
+    send_projection(context_, requester, LogProjector(log_, after, target.index), target, release);
+  } else {
+    send_entries(context_, requester, log_, after, target, release);
+  }
   reserved_until += kMessageInterval * (std::ssize(context_.outbox) - previous_count);
 }
 

@@ -13,7 +13,9 @@ class FeedServer {
   FeedServer(NodeContext& context, const Log& log, const SnapshotBuilder& snapshots)
       : context_(context), log_(log), snapshots_(snapshots) {}
 
-  void serve_fetch(NodeId requester, const FetchRequest& request, LogPosition release);
+  /// The entries up to `partial_index` are not served.
+  void serve_fetch(NodeId requester, const FetchRequest& request, LogPosition release,
+                   LogIndex partial_index = {});
 
  private:
   /// Sends a snapshot where one is useful, and returns the index after which the entries follow.

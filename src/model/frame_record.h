@@ -62,6 +62,8 @@ struct ClosedTick {
   /// Ordered by surface, then by arrival. A player may send several records for one frame. A late
   /// record belongs to the first tick after its arrival.
   std::vector<JudgedRecord> records;
+  /// The outputs were black. The records were judged as usual.
+  bool muted = false;
 
   bool operator==(const ClosedTick&) const = default;
 };

@@ -6,7 +6,7 @@ namespace cuelock {
 namespace {
 
 /// An upper bound on the encoding of an entry's fields other than the payload.
-constexpr std::size_t kEntryOverheadBytes = 22;
+constexpr std::size_t kEntryOverheadBytes = 10;
 
 }  // namespace
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <deque>
 #include <optional>
@@ -18,13 +19,6 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
-/// Lets a player count a cue for other surfaces without decoding it.
-struct CueSummary {
-  ShowFrame frame;
-  /// SurfaceSet::get_mask of the addressed surfaces; 0 if the entry is not a cue.
-  std::uint64_t surface_mask = 0;
-};
-
 /// Consensus, storage and the feed copy entries without decoding them.
 struct LogEntry {
   Term term;
@@ -32,7 +26,10 @@ struct LogEntry {
   bool timed = false;
   /// An encoded Operation; see wire/operation_codec.h.
   SharedBytes payload;
-  CueSummary summary;
+  /// Set if `payload` is instead one surface's part of a cue; see wire/projection.h.
+  ShowFrame cue_frame;
+
+  [[nodiscard]] bool is_projected_cue() const { return cue_frame != ShowFrame(); }
 };
 
 /// Consecutive entries that follow `previous`.
@@ -41,6 +38,9 @@ struct LogSlice {
   std::vector<LogEntry> entries;
 
   [[nodiscard]] LogIndex get_last_index() const { return previous.index + std::ssize(entries); }
+  void truncate_after(LogIndex last) {
+    entries.resize(std::clamp<std::int64_t>(last - previous.index, 0, std::ssize(entries)));
+  }
 };
 
 /// The entries after a base position. Only a snapshot moves the base from the start of the log.

@@ -14,6 +14,7 @@
 #include "model/operation.h"
 #include "model/playback_state.h"
 #include "model/status.h"
+#include "model/timecode_reading.h"
 
 namespace cuelock {
 
@@ -33,6 +34,8 @@ struct VoteRequest {
   Term term;
   LogPosition last_position;
   bool pre_vote = false;
+  /// The candidate has found the leader's port closed.
+  bool leader_exited = false;
 };
 
 struct VoteReply {
@@ -85,11 +88,19 @@ struct Handover {
 struct ReceivedRequest {
   Request request;
   ShowFrame received_frame;
+  /// The receiving voter's scope of request ids. A copy in this or a later scope is a duplicate.
+  std::int64_t received_scope = 0;
 };
 
 /// Requests for the leader to stamp. There is no reply: the sender reads the outcomes in its log.
 struct ForwardedRequests {
   std::vector<ReceivedRequest> requests;
+};
+
+/// From a reader's voter to all others, so that a new leader is already locked.
+struct TimecodeReport {
+  TimecodeReading reading;
+  ShowTime frame_start;
 };
 
 // Release: leader and sink, directly or through another voter.
@@ -142,8 +153,48 @@ struct SinkStatus {
   bool frame_log_failing = false;
   std::vector<SurfaceStatus> surfaces;
   ShowTime sent_at;
+  MuteState mute = MuteState::kOff;
+  std::optional<Duration> release_margin;
 
   bool operator==(const SinkStatus&) const = default;
+};
+
+struct SurfaceOutput {
+  SurfaceId surface;
+  FrameRecord record;
+};
+
+/// From the sink to every voter, for display only. It omits the blank surfaces.
+struct OutputReport {
+  std::vector<SurfaceOutput> outputs;
+
+  /// The form of ClusterStatus::outputs.
+  [[nodiscard]] std::vector<std::optional<FrameRecord>> index_by_surface(const Rig& rig) const {
+    std::vector<std::optional<FrameRecord>> records(rig.surfaces.size());
+    for (const auto& [surface, record] : outputs) records.at(surface.value) = record;
+    return records;
+  }
+};
+
+enum class SinkVerb : std::uint8_t {
+  kMute,
+  kRestore,
+  kTakeOver,  ///< Puts `player` on air on the next tick.
+  kDrain,     ///< Sets SurfaceStatus::drained to `player`, until the sink restarts.
+  kUndrain,
+};
+
+/// An operator's command that bypasses the log. A voter repeats it until it is answered.
+struct SinkCommand {
+  SinkVerb verb = SinkVerb::kMute;
+  NodeId player;
+  std::int64_t sequence = 0;
+};
+
+struct SinkCommandReply {
+  Incarnation sender;
+  std::int64_t sequence = 0;
+  bool executed = false;
 };
 
 // Feed: any node to any node.
@@ -156,6 +207,8 @@ struct FeedUpdate {
   LogPosition release;
   /// Another slice of the same train follows.
   bool continued = false;
+  /// Replaces `slice.entries` in updates to and from players; see wire/projection.h.
+  SharedBytes projection;
 };
 
 struct FetchRequest {
@@ -210,6 +263,7 @@ struct ClockReply {
 using Message =
     std::variant<VoteRequest, VoteReply, AppendRequest, AppendReply, Handover, ForwardedRequests,
                  ReleaseRequest, ReleaseReport, SinkStatus, FeedUpdate, FetchRequest, FrameRecord,
-                 PlayerReport, Tally, RecordRequest, ClockProbe, ClockReply, Snapshot, MediaReport>;
+                 PlayerReport, Tally, RecordRequest, ClockProbe, ClockReply, Snapshot, MediaReport,
+                 TimecodeReport, OutputReport, SinkCommand, SinkCommandReply>;
 
 }  // namespace cuelock

@@ -13,6 +13,8 @@ enum class Delivery : std::uint8_t {
   kUrgent,
   /// Does not wake the receiver, which reads it before its next poll.
   kDeferred,
+  /// Urgent, and causes Node::observe_unreachable if the receiver's host finds its port closed.
+  kProbe,
 };
 
 /// The authenticated sender of a message, and the time at which the receiver's kernel got it.
@@ -43,6 +45,7 @@ struct NodeContext {
   std::vector<std::string_view> events;
   /// The earliest time requested with `wake_at`. The host resets it before each poll.
   LocalTime wake_time = kDistantFuture;
+  HostTable hosts;
 
   void send_message(NodeId destination, Message message, Delivery delivery = Delivery::kUrgent) {
     multicast_message({&destination, 1}, std::move(message), delivery);
@@ -77,6 +80,9 @@ class Node {
   virtual ~Node() = default;
 
   virtual void receive_message(const Origin& origin, const Message& message) = 0;
+  /// A hint that the process of `node` has ended. It is not authenticated, and may be late or
+  /// wrong.
+  virtual void observe_unreachable(NodeId /*node*/) {}
   /// Acts on the inputs and on expired deadlines. Called at start, after any input (an urgent
   /// message, a request, a finished sync, loaded media) and at `wake_time`. Every message that
   /// arrived before `now` has been delivered.

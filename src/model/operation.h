@@ -1,11 +1,14 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <variant>
 #include <vector>
 
+#include "model/host_table.h"
 #include "model/reply.h"
 #include "model/request.h"
+#include "model/resolution.h"
 
 namespace cuelock {
 
@@ -21,8 +24,11 @@ struct Readmit {
   bool operator==(const Readmit&) const = default;
 };
 
-/// An accepted request. For a ServiceChange only `request` is meaningful, and an empty request_id
-/// marks the automatic change of an optional surface.
+/// The scope of the requests that change the performance, which must outlive that change.
+inline constexpr std::int64_t kPermanentScope = -1;
+
+/// An accepted request. An untimed one has no frames. An empty request_id marks a request of the
+/// leader's own: an anchor, or the automatic change of an optional surface.
 struct StampedRequest {
   Request request;
   ShowFrame received_frame;
@@ -30,13 +36,26 @@ struct StampedRequest {
   /// Provisional until the entry is released: a later Reschedule may move it.
   ShowFrame assigned_frame;
   SurfaceSet skipped_surfaces;
-  /// For a Cancel: the cue that it removes.
+  /// The cue that a Cancel removes, or the GO of which a refused request is a duplicate.
   LogIndex target_index;
   ShowFrame target_frame;
+  /// Set for a TransportCommand, unless it was refused before it could be resolved.
+  std::shared_ptr<const Resolution> resolution;
+  /// Set for a Cue that changes a layer on which some cue of a list has an auto-follow.
+  bool affects_follows = false;
+  /// A request id is unique within a scope: the number of decided changes of performance.
+  std::int64_t request_scope = 0;
 
+  [[nodiscard]] SurfaceSet get_addressed_surfaces() const {
+    return resolution ? resolution->surfaces : cuelock::get_addressed_surfaces(request);
+  }
   /// The surfaces that must hold and confirm this request.
   [[nodiscard]] SurfaceSet get_required_surfaces() const {
-    return get_addressed_surfaces(request) - skipped_surfaces;
+    return get_addressed_surfaces() - skipped_surfaces;
+  }
+  /// Null unless this is a cue whose actions concern only their own surfaces.
+  [[nodiscard]] const Cue* get_plain_cue() const {
+    return affects_follows ? nullptr : std::get_if<Cue>(&request.command);
   }
   bool operator==(const StampedRequest&) const = default;
 };
@@ -109,13 +128,17 @@ struct TakeoverList {
 
 /// The content of a log entry.
 using Operation = std::variant<TermStart, Readmit, StampedRequest, RefusedRequest, Reschedule,
-                               Outcome, TakeoverList>;
+                               Outcome, TakeoverList, HostAssignment>;
 
-/// True for the operations that determine frames: cues, cancels, media switches and reschedules.
+[[nodiscard]] inline bool is_timed(const Request& request) {
+  return !std::holds_alternative<ServiceChange>(request.command) &&
+         !std::holds_alternative<ShowPart>(request.command);
+}
+
+/// True for the operations that determine frames.
 [[nodiscard]] inline bool is_timed(const Operation& operation) {
-  if (const auto* stamped = std::get_if<StampedRequest>(&operation)) {
-    return !std::holds_alternative<ServiceChange>(stamped->request.command);
-  }
+  if (const auto* stamped = std::get_if<StampedRequest>(&operation))
+    return is_timed(stamped->request);
   return std::holds_alternative<Reschedule>(operation);
 }
 

@@ -2,43 +2,14 @@
 
 // The result of executing a prefix of the log. timeline/ computes it, and a snapshot carries it.
 
-#include <boost/container/small_vector.hpp>
 #include <memory>
 #include <vector>
 
 #include "model/frame_record.h"
 #include "model/log.h"
-#include "model/request.h"
+#include "model/operation.h"
 
 namespace cuelock {
-
-/// An Action on one surface, in the narrowest types that validate_request permits.
-struct LayerAction {
-  ActionType type = ActionType::kPlay;
-  std::uint8_t layer = 0;
-  bool loop = false;
-  std::uint16_t surface = 0;
-  std::uint32_t asset = 0;
-  std::int32_t position_frames = 0;
-  std::int32_t opacity = 0;
-  std::int32_t duration_frames = 0;
-};
-
-/// A playing asset, as closed-form functions of the frame. It is empty if `frame_count` is 0.
-struct Layer {
-  AssetId asset;
-  std::int64_t frame_count = 0;
-  bool loop = false;
-  bool paused = false;
-  ShowFrame anchor_frame;
-  std::int64_t anchor_position = 0;
-  ShowFrame fade_start_frame;
-  std::int32_t fade_duration_frames = 0;
-  std::int32_t start_opacity = 0;
-  std::int32_t end_opacity = 0;
-
-  [[nodiscard]] bool empty() const { return frame_count == 0; }
-};
 
 /// Cues execute in the order of their keys.
 struct CueKey {
@@ -57,12 +28,41 @@ struct CueHistory {
   }
 };
 
-/// A cue or, if `media` is set, a media switch.
+/// A timed request. A player builds hundreds per burst, with cold caches, and keeps of a plain cue
+/// only `projected_actions` (wire/projection.h). Otherwise `stamped` is set.
 struct ScheduledCue {
   CueKey key;
   Term term;
-  boost::container::small_vector<LayerAction, 1> actions;
-  std::shared_ptr<const MediaSwitch> media;
+  SharedBytes projected_actions;
+  /// Its `assigned_frame` is superseded by `key`.
+  std::shared_ptr<const StampedRequest> stamped;
+};
+
+/// A copy of the layer whose end a chain awaits. Every node has it, whichever surface it evaluates.
+struct FollowedClip {
+  LayerAddress address;
+  Layer state;
+};
+
+/// Immutable, so that copying a sequence costs no more than copying a pointer.
+struct StepTable {
+  std::vector<std::shared_ptr<const Step>> steps;
+};
+
+/// The remaining steps of a chain, or of a list's timecode cues.
+struct Sequence {
+  LogPosition source;
+  std::string list;
+  std::string cue_number;
+  bool is_timecode = false;
+  /// Unset while the followed clip is paused.
+  std::optional<ShowFrame> origin;
+  std::shared_ptr<const StepTable> table;
+  std::size_t next_index = 0;
+  /// The offset of the last step that ran.
+  std::optional<std::int64_t> last_offset;
+  std::optional<ShowFrame> suspended_at;
+  std::optional<FollowedClip> followed;
 };
 
 /// Consecutive surfaces: none on the sink, one on a player and all on a voter.
@@ -80,9 +80,13 @@ struct PlaybackState {
   SurfaceRange surfaces;
   /// kLayerCount for each of `surfaces`.
   std::vector<Layer> layers;
-  MediaSwitch media;
+  std::shared_ptr<const MediaSwitch> media;
   CueKey last_executed;
   CueHistory history;
+  /// In the order in which they started.
+  std::vector<Sequence> sequences;
+  /// The last executed panic. No entry before it executes any more.
+  LogIndex panic_index;
 };
 
 /// Replaces the log up to `position` on a player or the sink. No later entry can contradict it.

@@ -1,11 +1,17 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "base/types.h"
 
 namespace cuelock {
+
+/// A voter answers within this time, which leaves some to deliver the reply within the documented 2
+/// s.
+inline constexpr Duration kRequestTimeout = 1900ms;
 
 enum class ReplyStatus : std::uint8_t { kUnconfirmed, kAcknowledged, kRefused };
 
@@ -13,20 +19,27 @@ enum class ReplyStatus : std::uint8_t { kUnconfirmed, kAcknowledged, kRefused };
 enum class RefusalReason : std::uint8_t {
   kNone = 0,
   // Final: decided by the log, so every retry gets the same answer.
-  kTooLate = 1,             ///< No frame within max_delay_frames could be met.
-  kSurfaceDark = 2,         ///< See Reply::failed_surfaces.
-  kUnknownTarget = 3,       ///< A cancel's target is not a cue in the log, or was refused.
-  kCancelTooLate = 4,       ///< A cancel could not take effect before its target's frame.
-  kRequestIdReused = 5,     ///< The log has this request_id with a different command.
-  kMediaMissing = 6,        ///< See Reply::failed_players.
-  kUnknownAsset = 7,        ///< The active media version lacks an asset that the cue plays.
-  kMediaSwitchRefused = 8,  ///< The request followed a media switch that was then refused.
-  kScheduleFull = 9,        ///< Too many actions are scheduled for future frames.
-                            // Not final: decided by one voter before it forwarded the request.
+  kTooLate = 1,               ///< No frame within max_delay_frames could be met.
+  kSurfaceDark = 2,           ///< See Reply::failed_surfaces.
+  kUnknownTarget = 3,         ///< A cancel's target is not a cue in the log, or was refused.
+  kCancelTooLate = 4,         ///< A cancel could not take effect before its target's frame.
+  kRequestIdReused = 5,       ///< The log has this request_id with a different command.
+  kMediaMissing = 6,          ///< See Reply::failed_players.
+  kUnknownAsset = 7,          ///< The active media version lacks an asset that the cue plays.
+  kMediaSwitchRefused = 8,    ///< The request followed a media switch that was then refused.
+  kScheduleFull = 9,          ///< Too many actions are scheduled for future frames.
+  kUnknownCue = 10,           ///< The loaded show has no such list or cue number.
+  kEndOfList = 11,            ///< The playhead is after the last cue.
+  kDuplicateGo = 12,          ///< A backup console's copy of a GO, or a double press.
+  kEarlierGoRefused = 13,     ///< The request followed one for the same list that was then refused.
+  kShowLoadInterrupted = 14,  ///< Another load started between the parts of this one.
+
+  // Not final: decided by one voter before it forwarded the request.
   kNoQuorum = 128,
   kSinkUnavailable = 129,
   kRecovering = 130,
   kOverloaded = 131,
+  kNoStandby = 132,  ///< A manual takeover names a player that could not take over.
 };
 
 [[nodiscard]] constexpr bool is_final(RefusalReason reason) {
@@ -47,6 +60,9 @@ struct Reply {
   std::vector<SurfaceId> failed_surfaces;
   /// Players that lack the version of a media switch (kMediaMissing).
   std::vector<NodeId> failed_players;
+  /// What the first operation of a TransportCommand was resolved to.
+  std::string list;
+  std::string cue_number;
 
   bool operator==(const Reply&) const = default;
 };

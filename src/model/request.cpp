@@ -2,66 +2,55 @@
 
 #include "base/hash.h"
 #include "base/overloaded.h"
+#include "model/validation.h"
 
 namespace cuelock {
 namespace {
 
-struct BoundedField {
-  std::string_view name;
-  std::int64_t value;
-  std::int64_t maximum;
-};
-
-Result<> validate_ranges(std::initializer_list<BoundedField> fields) {
-  for (const auto& [name, value, maximum] : fields) {
-    if (value < 0 || value > maximum) {
-      return make_error("{} is {}; it must be from 0 to {}", name, value, maximum);
-    }
-  }
-  return {};
-}
-
-Result<> validate_identifier(std::string_view name, std::string_view value, std::size_t min_bytes) {
-  if (value.size() >= min_bytes && value.size() <= kMaxIdentifierBytes) return {};
-  return make_error("{} has {} bytes; it must have {} to {}", name, value.size(), min_bytes,
-                    kMaxIdentifierBytes);
-}
-
-Result<> validate_action(const Action& action, const Rig& rig, const SurfaceSet& all_surfaces) {
-  if (action.surfaces.empty()) return make_error("surfaces is empty");
-  if (!(action.surfaces - all_surfaces).empty()) {
-    return make_error("surfaces has a surface that is not in the rig");
-  }
-  auto max_position = kMaxFrameCount;
-  if (action.type == ActionType::kPlay) {
-    if (action.asset.value >= rig.assets.size() ||
-        rig.assets[action.asset.value].frame_count == 0) {
-      return make_error("asset {} is not in the manifest", action.asset.value);
-    }
-    max_position = rig.assets[action.asset.value].frame_count - 1;
-  }
-  return validate_ranges({{"layer", static_cast<std::int64_t>(action.layer), kLayerCount - 1},
-                          {"position_frames", action.position_frames, max_position},
-                          {"opacity", action.opacity, kFullOpacity},
-                          {"duration_frames", action.duration_frames, kMaxFrameCount}});
-}
-
 Result<> validate_command(const Cue& cue, const Rig& rig) {
-  if (cue.actions.empty() || cue.actions.size() > kMaxActionCount) {
-    return make_error("actions has {} elements; it must have 1 to {}", cue.actions.size(),
-                      kMaxActionCount);
-  }
-  const auto all_surfaces = rig.get_all_surfaces();
-  for (std::size_t index = 0; index < cue.actions.size(); ++index) {
-    if (const auto result = validate_action(cue.actions[index], rig, all_surfaces); !result) {
-      return make_error("actions[{}].{}", index, result.error().message);
-    }
-  }
-  return {};
+  if (cue.actions.empty())
+    return make_error("actions has 0 elements; it must have 1 to {}", kMaxActionCount);
+  return validate_actions(cue.actions, rig);
 }
 
 Result<> validate_command(const Cancel& cancel, const Rig& /*rig*/) {
-  return validate_identifier("target_request_id", cancel.target_request_id, 1);
+  return validate_lengths({{"target_request_id", cancel.target_request_id, 1}});
+}
+
+Result<> validate_operation(const TransportOperation& operation, const Rig& rig) {
+  using enum TransportVerb;
+  const auto verb = operation.verb;
+  if (verb >= kAnchor) return make_error("only the leader creates an anchor");
+  const bool needs_cue = verb == kStart || verb == kGoto || verb == kStopCue;
+  if (needs_cue && operation.cue_number.empty())
+    return make_error("{} needs a cue number", get_verb_name(verb));
+  if (operation.actions.empty() == (verb == kActions))
+    return make_error("{} has {} actions", get_verb_name(verb), operation.actions.size());
+  return validate_lengths({{"list", operation.list},
+                           {"cue number", operation.cue_number, 0, kMaxCueNumberBytes},
+                           {"performance name", operation.performance_name}})
+      .and_then([&] { return validate_actions(operation.actions, rig); });
+}
+
+Result<> validate_command(const TransportCommand& command, const Rig& rig) {
+  const auto& operations = command.operations;
+  if (operations.empty() || operations.size() > kMaxTransportOperationCount) {
+    return make_error("operations has {} elements; it must have 1 to {}", operations.size(),
+                      kMaxTransportOperationCount);
+  }
+  std::size_t action_count = 0;
+  for (const auto& operation : operations) {
+    if (auto result = validate_operation(operation, rig); !result) return result;
+    if (changes_performance(operation.verb) && operations.size() > 1)
+      return make_error("{} must be the only operation", get_verb_name(operation.verb));
+    action_count += operation.actions.size();
+  }
+  return validate_ranges(
+      {{"the number of actions", static_cast<std::int64_t>(action_count), kMaxActionCount}});
+}
+
+Result<> validate_command(const ShowPart& part, const Rig& rig) {
+  return validate_show(part.fragment, rig);
 }
 
 Result<> validate_command(const ServiceChange& change, const Rig& rig) {
@@ -82,9 +71,16 @@ Result<> validate_command(const MediaSwitch& media, const Rig& rig) {
 }  // namespace
 
 Result<> validate_request(const Request& request, const Rig& rig) {
-  if (auto result = validate_identifier("request_id", request.request_id, 1); !result)
+  if (auto result =
+          validate_lengths({{"request_id", request.request_id, 1}, {"console", request.console}});
+      !result)
     return result;
-  if (auto result = validate_identifier("console", request.console, 0); !result) return result;
+  const auto is_immediate = [](TransportVerb verb) {
+    return verb > TransportVerb::kStart && verb != TransportVerb::kActions;
+  };
+  if ((request.at_frame || request.delay_frames) && has_verb(request, is_immediate)) {
+    return make_error("only go, start and actions take at_frame or delay_frames");
+  }
   if (std::holds_alternative<MediaSwitch>(request.command) &&
       (request.at_frame || request.delay_frames)) {
     return make_error("a media switch takes neither at_frame nor delay_frames");
@@ -106,22 +102,24 @@ Result<> validate_request(const Request& request, const Rig& rig) {
 std::uint64_t compute_fingerprint(const Request& request) {
   auto hash = hash_integers(request.command.index(), request.at_frame.value_or(ShowFrame(-1)).value,
                             request.delay_frames.value_or(-1), request.max_delay_frames);
-  std::visit(Overloaded{
-                 [&](const Cue& cue) {
-                   for (const auto& action : cue.actions) {
-                     hash = hash_integers(hash, action.type,
-                                          hash_bytes(action.surfaces.get_bitmap()), action.layer,
-                                          action.asset.value, action.loop, action.position_frames,
-                                          action.opacity, action.duration_frames);
-                   }
-                 },
-                 [&](const Cancel& cancel) { hash = hash_bytes(cancel.target_request_id, hash); },
-                 [&](const MediaSwitch& media) { hash = hash_integers(hash, media.version.value); },
-                 [&](const ServiceChange& change) {
-                   hash = hash_integers(hash, change.surface.value, change.in_service);
-                 },
-             },
-             request.command);
+  std::visit(
+      Overloaded{
+          [&](const Cue& cue) { hash = hash_actions(cue.actions, hash); },
+          [&](const TransportCommand& command) {
+            for (const auto& [verb, list, cue_number, actions, performance_name] :
+                 command.operations) {
+              hash = hash_integers(hash_actions(actions, hash), verb, hash_bytes(list),
+                                   hash_bytes(cue_number), hash_bytes(performance_name));
+            }
+          },
+          [&](const ShowPart& part) { hash = hash_integers(hash, part.load_id, part.part_index); },
+          [&](const Cancel& cancel) { hash = hash_bytes(cancel.target_request_id, hash); },
+          [&](const MediaSwitch& media) { hash = hash_integers(hash, media.version.value); },
+          [&](const ServiceChange& change) {
+            hash = hash_integers(hash, change.surface.value, change.in_service);
+          },
+      },
+      request.command);
   return hash;
 }
 
@@ -130,6 +128,12 @@ MediaSwitch make_media_switch(const Rig& rig, MediaVersion version,
   MediaSwitch media{version, {}, rig.get_all_surfaces()};
   for (const auto& asset : assets) media.frame_counts.push_back(asset.frame_count);
   return media;
+}
+
+bool has_verb(const Request& request, bool (*predicate)(TransportVerb)) {
+  const auto* command = std::get_if<TransportCommand>(&request.command);
+  return command != nullptr &&
+         std::ranges::any_of(command->operations, predicate, &TransportOperation::verb);
 }
 
 SurfaceSet get_addressed_surfaces(const Request& request) {

@@ -6,33 +6,12 @@
 #include <variant>
 #include <vector>
 
-#include "base/result.h"
-#include "model/rig.h"
+#include "model/show.h"
+#include "model/transport.h"
 
 namespace cuelock {
 
-inline constexpr std::int64_t kFullOpacity = 65535;
 inline constexpr std::int64_t kDefaultMaxDelayFrames = 60;
-inline constexpr std::size_t kMaxActionCount = 1024;
-inline constexpr std::size_t kMaxIdentifierBytes = 128;
-/// The upper limit of every frame number and frame count in a request: 414 days at 60 fps.
-inline constexpr std::int64_t kMaxFrameCount = INT32_MAX;
-
-enum class ActionType : std::uint8_t { kPlay, kStop, kPause, kResume, kSeek, kFade };
-
-/// Fields that `type` does not use are zero.
-struct Action {
-  ActionType type = ActionType::kPlay;
-  SurfaceSet surfaces;
-  std::size_t layer = 0;
-  AssetId asset;                     ///< play
-  bool loop = false;                 ///< play
-  std::int64_t position_frames = 0;  ///< play, seek
-  std::int64_t opacity = 0;          ///< fade: 0 to kFullOpacity
-  std::int64_t duration_frames = 0;  ///< fade
-
-  bool operator==(const Action&) const = default;
-};
 
 /// Actions that run in order on one frame.
 struct Cue {
@@ -74,7 +53,19 @@ struct MediaSwitch {
   return make_media_switch(rig, rig.media_version, rig.assets);
 }
 
-using Command = std::variant<Cue, Cancel, ServiceChange, MediaSwitch>;
+/// A fragment of a show that is being loaded. The last part replaces the loaded show. It changes no
+/// frame and is therefore untimed.
+struct ShowPart {
+  /// Equal in all parts of one load.
+  std::uint64_t load_id = 0;
+  std::size_t part_index = 0;
+  bool is_last = false;
+  /// Its first list continues the previous part's last one if they have the same name.
+  Show fragment;
+  bool operator==(const ShowPart&) const = default;
+};
+
+using Command = std::variant<Cue, Cancel, ServiceChange, MediaSwitch, TransportCommand, ShowPart>;
 
 /// The one type to which every control protocol translates its input.
 struct Request {
@@ -93,6 +84,14 @@ struct Request {
 
 /// A hash of the command and its timing. A retry has the same fingerprint from any console.
 [[nodiscard]] std::uint64_t compute_fingerprint(const Request& request);
+
+/// The requests that load `show`, which must have passed validate_show. Submit each one when the
+/// previous one is acknowledged. The last has `request_id`, and the others ids derived from it.
+[[nodiscard]] std::vector<Request> split_show(const Show& show, const std::string& request_id,
+                                              const std::string& console);
+
+/// Whether `request` is a TransportCommand with a verb that satisfies `predicate`.
+[[nodiscard]] bool has_verb(const Request& request, bool (*predicate)(TransportVerb));
 
 /// The surfaces of a cue's actions or a media switch; empty for other commands.
 [[nodiscard]] SurfaceSet get_addressed_surfaces(const Request& request);

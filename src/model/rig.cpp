@@ -14,10 +14,9 @@ Role Rig::get_role(NodeId node) const {
 }
 
 std::vector<NodeId> Rig::list_nodes(Role role) const {
-  std::vector<NodeId> nodes;
-  for (NodeId node; node.value < get_node_count(); ++node) {
-    if (get_role(node) == role) nodes.push_back(node);
-  }
+  if (role == Role::kSink) return {get_sink()};
+  std::vector<NodeId> nodes(role == Role::kVoter ? voter_count : surfaces.size() * kSlotCount);
+  std::iota(nodes.begin(), nodes.end(), role == Role::kVoter ? NodeId() : get_sink() + 1);
   return nodes;
 }
 
@@ -28,13 +27,19 @@ std::string Rig::get_node_name(NodeId node) const {
 }
 
 SurfaceSet Rig::get_all_surfaces() const {
-  SurfaceSet result;
-  for (SurfaceId surface; surface.value < surfaces.size(); ++surface) result.insert(surface);
-  return result;
+  return SurfaceSet::make_prefix(surfaces.size());
+}
+
+Duration Rig::get_render_window() const {
+  return render_window > Duration() ? render_window : frame_rate.get_period();
+}
+
+ShowFrame Rig::get_render_frame(ShowTime time) const {
+  return frame_rate.get_frame_at(time - (frame_rate.get_period() - get_render_window())) + 1;
 }
 
 ShowTime Rig::get_render_start(ShowFrame frame) const {
-  return frame_rate.get_frame_start(frame - 1);
+  return frame_rate.get_frame_start(frame - 1) + (frame_rate.get_period() - get_render_window());
 }
 
 ShowTime Rig::get_cutoff(ShowFrame frame) const {
@@ -42,7 +47,7 @@ ShowTime Rig::get_cutoff(ShowFrame frame) const {
 }
 
 ShowFrame Rig::get_first_open_frame(ShowTime time) const {
-  return frame_rate.get_frame_at(time + kReleaseGuard) + 2;
+  return get_render_frame(time + kReleaseGuard) + 1;
 }
 
 }  // namespace cuelock

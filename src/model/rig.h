@@ -14,6 +14,7 @@ namespace cuelock {
 inline constexpr std::size_t kLayerCount = 16;
 inline constexpr std::size_t kSlotCount = 2;
 inline constexpr std::size_t kMaxVoterCount = 5;
+inline constexpr std::int64_t kMaxOutputDelayFrames = 120;
 
 enum class Role : std::uint8_t { kVoter, kSink, kPlayer };
 
@@ -21,6 +22,8 @@ struct Surface {
   std::string name;
   /// An optional surface leaves service by itself while it is dark.
   bool optional = false;
+  /// The sink outputs each presented frame this many ticks later.
+  std::int64_t output_delay_frames = 0;
 };
 
 struct Asset {
@@ -41,6 +44,10 @@ struct Rig {
 
   /// The number of entries by which a snapshot advances. The simulator varies it.
   std::int64_t snapshot_interval = 64;
+  /// How long before its presentation a frame is rendered; 0 denotes a whole tick. A shorter window
+  /// leaves more of the lead to the cue path, which a 2-frame lead needs. It is off by default
+  /// because a player then survives only a shorter stall (journal/two-frame-lead.md).
+  Duration render_window{};
 
   [[nodiscard]] std::size_t get_node_count() const {
     return voter_count + 1 + (surfaces.size() * kSlotCount);
@@ -64,7 +71,10 @@ struct Rig {
   [[nodiscard]] std::string get_node_name(NodeId node) const;
   [[nodiscard]] SurfaceSet get_all_surfaces() const;
 
-  /// Players render `frame` during the tick before it.
+  [[nodiscard]] Duration get_render_window() const;
+  /// The last frame whose render start is at or before `time`.
+  [[nodiscard]] ShowFrame get_render_frame(ShowTime time) const;
+  /// Players render `frame` from this time until it is presented.
   [[nodiscard]] ShowTime get_render_start(ShowFrame frame) const;
   /// The sink releases an entry stamped `frame` only before this time.
   [[nodiscard]] ShowTime get_cutoff(ShowFrame frame) const;

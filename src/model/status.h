@@ -6,8 +6,10 @@
 #include <vector>
 
 #include "base/time.h"
+#include "model/frame_record.h"
 #include "model/log.h"
 #include "model/rig.h"
+#include "model/show_status.h"
 
 namespace cuelock {
 
@@ -19,6 +21,13 @@ enum class Standing : std::uint8_t {
   kEmpty,       ///< The disk is known to have lost records.
   kUnverified,  ///< The disk looks valid, but no marker proves that it is current.
   kAdmitted,
+};
+
+/// The values are stored in the sink's log and marker.
+enum class MuteState : std::uint8_t {
+  kOff,
+  kRequested,     ///< By an operator, or by a panic that was not acknowledged in time.
+  kAfterRestart,  ///< The whole rig has restarted.
 };
 
 struct SurfaceStatus {
@@ -33,6 +42,8 @@ struct SurfaceStatus {
   bool content_differs = false;
   /// No player holds the committed cues, so none can be released on any surface.
   bool blocks_cues = false;
+  /// A player that is presented only while its partner has no good record.
+  std::optional<NodeId> drained;
 
   /// Whether `player` is the one that is woken to hold and confirm cues for this surface.
   [[nodiscard]] bool is_responder(NodeId player) const { return on_air.value_or(player) == player; }
@@ -73,6 +84,14 @@ struct ClusterStatus {
   MediaVersion previous_media_version;
   /// The running players, in ascending order.
   std::vector<PlayerMedia> players;
+  MuteState mute = MuteState::kOff;
+  /// The record at each surface's output, after its output delay and before the mute; unset if it
+  /// is blank. Empty while the sink is not presenting. On a voter it is up to 100 ms old.
+  std::vector<std::optional<FrameRecord>> outputs;
+  /// How long before its cutoff the sink made the last release that had a cue.
+  std::optional<Duration> release_margin;
+  /// Set on voters.
+  std::optional<ShowStatus> show;
 
   /// Sets `ready` and `redundant` from the other fields and whether the leader accepts cues.
   void derive_readiness(const Rig& rig, bool accepting);

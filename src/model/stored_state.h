@@ -13,6 +13,7 @@ struct HardState {
   /// Set by `cuelock init` and by readmission; cleared when the disk is found to have lost records.
   bool complete = false;
   ClockBound clock_bound;
+  MuteState mute = MuteState::kOff;
 
   bool operator==(const HardState&) const = default;
 };

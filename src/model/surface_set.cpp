@@ -1,6 +1,6 @@
 #include "model/surface_set.h"
 
-#include <bit>
+#include <climits>
 
 namespace cuelock {
 
@@ -11,18 +11,22 @@ SurfaceSet SurfaceSet::from_bitmap(std::string_view bitmap) {
 }
 
 std::string_view SurfaceSet::get_bitmap() const {
-  const std::string_view bitmap(reinterpret_cast<const char*>(words_.data()), sizeof words_);
-  return bitmap.substr(0, bitmap.find_last_not_of('\0') + 1);
+  auto word_count = words_.size();
+  while (word_count > 1 && words_[word_count - 1] == 0) --word_count;
+  const std::size_t zero_byte_count = std::countl_zero(words_[word_count - 1]) / CHAR_BIT;
+  return {reinterpret_cast<const char*>(words_.data()),
+          (word_count * sizeof(std::uint64_t)) - zero_byte_count};
 }
 
 std::vector<SurfaceId> SurfaceSet::to_vector() const {
   std::vector<SurfaceId> surfaces;
-  for (std::size_t index = 0; index < words_.size(); ++index) {
-    for (auto word = words_[index]; word != 0; word &= word - 1) {
-      surfaces.emplace_back((index * kWordBits) + std::countr_zero(word));
-    }
-  }
+  visit_members([&](SurfaceId surface) { surfaces.push_back(surface); });
   return surfaces;
+}
+
+SurfaceId SurfaceSet::get_first() const {
+  const auto* word = std::ranges::find_if(words_, std::identity());
+  return SurfaceId(((word - words_.begin()) * kWordBits) + std::countr_zero(*word));
 }
 
 }  // namespace cuelock

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <functional>
 #include <initializer_list>
@@ -29,16 +30,32 @@ class SurfaceSet {
   /// The members in ascending order.
   [[nodiscard]] std::vector<SurfaceId> to_vector() const;
 
+  /// Calls `visit` with each member, in ascending order.
+  void visit_members(const auto& visit) const {
+    for (std::size_t index = 0; index < words_.size(); ++index) {
+      for (auto word = words_[index]; word != 0; word &= word - 1)
+        visit(SurfaceId((index * kWordBits) + std::countr_zero(word)));
+    }
+  }
+  /// Requires a set that is not empty.
+  [[nodiscard]] SurfaceId get_first() const;
+
   void insert(SurfaceId surface) { words_.at(surface.value / kWordBits) |= get_mask(surface); }
   void erase(SurfaceId surface) { words_.at(surface.value / kWordBits) &= ~get_mask(surface); }
   [[nodiscard]] bool contains(SurfaceId surface) const {
     return (words_.at(surface.value / kWordBits) & get_mask(surface)) != 0;
   }
-  [[nodiscard]] bool empty() const { return *this == SurfaceSet(); }
+  [[nodiscard]] bool empty() const {
+    return std::reduce(words_.begin(), words_.end(), std::uint64_t{0}, std::bit_or{}) == 0;
+  }
 
-  /// Bit `i % 64` is set for each surface `i`, so sets with disjoint masks are disjoint.
-  [[nodiscard]] std::uint64_t get_mask() const {
-    return std::reduce(words_.begin(), words_.end(), std::uint64_t{0}, std::bit_or{});
+  /// The surfaces below `count`.
+  [[nodiscard]] static SurfaceSet make_prefix(std::size_t count) {
+    SurfaceSet result;
+    std::fill_n(result.words_.begin(), count / kWordBits, UINT64_MAX);
+    if (count % kWordBits != 0)
+      result.words_.at(count / kWordBits) = get_mask(SurfaceId(count)) - 1;
+    return result;
   }
 
   /// Union, intersection and difference.

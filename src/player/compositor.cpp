@@ -22,7 +22,7 @@ std::optional<std::uint64_t> compose_frame(const PlaybackState& state, ShowFrame
   for (std::size_t index = 0; index < kLayerCount; ++index) {
     const auto& layer = state.layers[index];
     if (get_opacity(layer, frame) == 0) continue;
-    const auto position = get_position(layer, frame, state.media.version);
+    const auto position = get_position(layer, frame, state.media->version);
     const auto bytes = media.request_frame(position);
     if (!bytes) {
       complete = false;
@@ -46,7 +46,7 @@ void prefetch_layers(const PlaybackState& state, ShowFrame frame, MediaSource& m
   for (const auto distance : kPrefetchDistances) {
     for (const auto& layer : state.layers) {
       if (!layer.empty())
-        media.request_frame(get_position(layer, frame + distance, state.media.version));
+        media.request_frame(get_position(layer, frame + distance, state.media->version));
     }
   }
 }

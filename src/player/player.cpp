@@ -17,34 +17,34 @@ constexpr Duration kStartupReportInterval = 20ms;
 
 }  // namespace
 
-Player::Player(NodeContext& context, MediaSource& media, Renderer& renderer)
+Player::Player(NodeContext& context, MediaSource& media, Renderer& renderer, Duration render_offset)
     : context_(context),
       media_(media),
       renderer_(renderer),
+      render_offset_(render_offset),
       clock_(context, {}),
       feed_(context, {}),
       log_(feed_.get_log()),
       timeline_(context, log_, feed_.get_snapshots()) {}
 
 void Player::receive_message(const Origin& origin, const Message& message) {
-  std::visit(Overloaded{
-                 [&](const FeedUpdate& update) { handle_update(origin, update); },
-                 [&](const FetchRequest& request) {
-                   feed_.get_server().serve_fetch(origin.node, request, release_);
-                 },
-                 [&](const Snapshot& snapshot) {
-                   feed_.receive_snapshot(snapshot);
-                   validate_release();
-                 },
-                 [&](const Tally& tally) { fence_ = tally.fence; },
-                 [&](const RecordRequest& request) {
-                   if (record_ && record_->show_frame == request.frame) record_due_ = true;
-                 },
-                 [&](const ClockProbe& probe) { clock_.answer_probe(origin, probe); },
-                 [&](const ClockReply& reply) { clock_.receive_reply(origin, reply); },
-                 [](const auto&) {},
-             },
-             message);
+  std::visit(
+      Overloaded{
+          [&](const FeedUpdate& update) { handle_update(origin, update); },
+          [&](const FetchRequest& request) { feed_.serve_fetch(origin.node, request, release_); },
+          [&](const Snapshot& snapshot) {
+            feed_.receive_snapshot(snapshot, release_);
+            validate_release();
+          },
+          [&](const Tally& tally) { fence_ = tally.fence; },
+          [&](const RecordRequest& request) {
+            if (record_ && record_->show_frame == request.frame) record_due_ = true;
+          },
+          [&](const ClockProbe& probe) { clock_.answer_probe(origin, probe); },
+          [&](const ClockReply& reply) { clock_.receive_reply(origin, reply); },
+          [](const auto&) {},
+      },
+      message);
 }
 
 void Player::handle_update(const Origin& origin, const FeedUpdate& update) {
@@ -77,14 +77,19 @@ void Player::poll() {
   timeline_.follow_log(release_.index);
   feed_.poll(release_);
 
-  auto frame = clock_.get_frame_at(context_.now).value_or(ShowFrame()) + 1;
+  const auto* estimate = clock_.get_estimate();
+  auto frame = std::max(
+      ShowFrame(1), estimate != nullptr ? context_.rig.get_render_frame(
+                                              estimate->to_show_time(context_.now) - render_offset_)
+                                        : ShowFrame());
   // A small correction of the clock across a frame boundary does not render a frame twice.
   if (record_ && record_->show_frame == frame + 1) frame = record_->show_frame;
   report_progress(frame);
-  if (const auto* estimate = clock_.get_estimate(); estimate != nullptr && caught_up_) {
+  if (estimate != nullptr && caught_up_) {
     render_frame(frame);
     if (std::exchange(compacted_frame_, frame) != frame) feed_.compact_log(release_);
-    context_.wake_at(estimate->to_local_time(context_.rig.get_render_start(frame + 1)));
+    context_.wake_at(
+        estimate->to_local_time(context_.rig.get_render_start(frame + 1) + render_offset_));
   }
 }
 
@@ -100,8 +105,8 @@ void Player::check_overdue_release(ShowFrame frame) {
 void Player::render_frame(ShowFrame frame) {
   const auto& state = timeline_.advance_to(frame);
   const auto& history = state.history;
-  report_media(state.media.version);
-  if (state.last_executed.frame > frame || missing_version_ == state.media.version) return;
+  report_media(state.media->version);
+  if (state.last_executed.frame > frame || missing_version_ == state.media->version) return;
   // A release that arrives after the render start can still make the deadline: render again.
   if (!record_ || record_->show_frame != frame || !history.matches(*record_)) {
     const auto content_hash = compose_frame(state, frame, media_, renderer_);

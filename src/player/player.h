@@ -13,7 +13,8 @@ namespace cuelock {
 /// every frame and sends the record with the epoch that the sink's last tally allows.
 class Player final : public Node {
  public:
-  Player(NodeContext& context, MediaSource& media, Renderer& renderer);
+  /// Each frame is rendered `render_offset` after its render start, at most half a render window.
+  Player(NodeContext& context, MediaSource& media, Renderer& renderer, Duration render_offset = {});
 
   void receive_message(const Origin& origin, const Message& message) override;
   void poll() override;
@@ -32,6 +33,7 @@ class Player final : public Node {
   NodeContext& context_;
   MediaSource& media_;
   Renderer& renderer_;
+  Duration render_offset_;
   ClockFollower clock_;
   FeedFollower feed_;
   const Log& log_;

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <fmt/core.h>
+#include <linux/errqueue.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
@@ -18,16 +19,16 @@ constexpr std::size_t kBatchSize = 8;
 constexpr std::size_t kMaxUdpPayloadBytes = 65507;
 constexpr std::size_t kSocketBufferBytes = 8U << 20U;
 
-/// The size of the datagrams that the kernel has coalesced into `packet`.
-std::size_t get_segment_size(mmsghdr& packet) {
-  for (auto* control = CMSG_FIRSTHDR(&packet.msg_hdr); control != nullptr;
-       control = CMSG_NXTHDR(&packet.msg_hdr, control)) {
-    if (control->cmsg_level != SOL_UDP || control->cmsg_type != UDP_GRO) continue;
-    int segment_size = 0;
-    std::memcpy(&segment_size, CMSG_DATA(control), sizeof segment_size);
-    return segment_size;
+template <typename Value>
+std::optional<Value> find_control_value(msghdr& packet, int level, int type) {
+  for (auto* control = CMSG_FIRSTHDR(&packet); control != nullptr;
+       control = CMSG_NXTHDR(&packet, control)) {
+    if (control->cmsg_level != level || control->cmsg_type != type) continue;
+    Value value{};
+    std::memcpy(&value, CMSG_DATA(control), sizeof value);
+    return value;
   }
-  return packet.msg_len;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -86,6 +87,27 @@ void UdpSocket::send_train(const sockaddr_in& address, std::string_view train) {
   }
 }
 
+void UdpSocket::enable_error_queue() {
+  set_option(SOL_IP, IP_RECVERR, 1);
+}
+
+std::optional<sockaddr_in> UdpSocket::take_refused_address() {
+  sockaddr_in address{};
+  alignas(cmsghdr) std::array<char, kTimestampControlBytes +
+                                        CMSG_SPACE(sizeof(sock_extended_err) + sizeof address)>
+      control{};
+  msghdr packet{.msg_name = &address,
+                .msg_namelen = sizeof address,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+  if (::recvmsg(socket_.get(), &packet, MSG_ERRQUEUE) < 0) {
+    ::recv(socket_.get(), nullptr, 0, 0);  // Clears an error for which the queue had no space.
+    return std::nullopt;
+  }
+  const auto error = find_control_value<sock_extended_err>(packet, SOL_IP, IP_RECVERR);
+  return error && error->ee_errno == ECONNREFUSED ? std::optional(address) : std::nullopt;
+}
+
 bool UdpSocket::receive_batch(const DatagramHandler& handler) {
   auto& [packets, descriptors, payloads] = *buffers_;
   for (std::size_t index = 0; index < kBatchSize; ++index) {
@@ -102,7 +124,9 @@ bool UdpSocket::receive_batch(const DatagramHandler& handler) {
     auto& packet = packets[index];
     last_arrival_ = get_arrival_time(packet.msg_hdr, last_arrival_);
     const std::string_view bytes(payloads[index].data(), packet.msg_len);
-    const auto segment_size = get_segment_size(packet);
+    // The kernel may have coalesced datagrams of this size.
+    const std::size_t segment_size =
+        find_control_value<unsigned>(packet.msg_hdr, SOL_UDP, UDP_GRO).value_or(packet.msg_len);
     for (std::size_t offset = 0; offset < bytes.size(); offset += segment_size) {
       handler(bytes.substr(offset, segment_size), last_arrival_);
     }

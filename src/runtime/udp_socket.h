@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "base/time.h"
@@ -26,6 +27,11 @@ class UdpSocket {
   void send_train(const sockaddr_in& address, std::string_view train);
   /// Handles one batch of waiting datagrams. Returns false if that has emptied the socket.
   bool receive_batch(const DatagramHandler& handler);
+
+  /// Makes the kernel queue ICMP errors. Each also fails one later send, so use a separate socket.
+  void enable_error_queue();
+  /// Removes the next queued error. Returns its destination if that port was closed.
+  std::optional<sockaddr_in> take_refused_address();
 
   [[nodiscard]] LocalTime get_last_arrival() const { return last_arrival_; }
 

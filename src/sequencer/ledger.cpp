@@ -5,11 +5,24 @@
 #include "wire/operation_codec.h"
 
 namespace cuelock {
+namespace {
 
-const RequestRecord* LedgerState::find_request(const std::string& request_id) const {
-  const auto found = requests.find(request_id);
-  return found == requests.end() ? nullptr : &found->second;
+/// Together the checkpoints reach further back than a leader can be ahead of its commits.
+constexpr std::int64_t kSnapshotIntervalsPerCheckpoint = 64;
+constexpr std::size_t kCheckpointCount = 4;
+
+void apply_resolution(TransportState& transport, const StampedRequest& stamped) {
+  if (!stamped.resolution) return;
+  for (const auto& operation : stamped.resolution->operations)
+    transport.apply_operation(operation, stamped.assigned_frame);
 }
+
+}  // namespace
+
+LedgerState::LedgerState(const Rig& rig)
+    : epochs(rig.surfaces.size()),
+      media_switches{{LogIndex(), get_initial_media(rig)}},
+      go_filter(rig.frame_rate) {}
 
 MediaVersion LedgerState::get_previous_media_version() const {
   MediaVersion previous;
@@ -19,75 +32,92 @@ MediaVersion LedgerState::get_previous_media_version() const {
   return previous;
 }
 
-Ledger::Ledger(NodeContext& context, const Log& log) : context_(context), log_(log) {
-  reset_state();
+Ledger::Ledger(NodeContext& context, const Log& log)
+    : context_(context), log_(log), state_(context.rig) {
   follow_log();
 }
 
-void Ledger::reset_state() {
-  position_ = {};
-  state_ = {};
-  state_.media_switches[LogIndex()] = get_initial_media(context_.rig);
-  state_.epochs.resize(context_.rig.surfaces.size());
+const RequestRecord* Ledger::find_record(const Request& request,
+                                         std::int64_t received_scope) const {
+  if (has_verb(request, changes_performance))
+    return requests_.find_record(request.request_id, kPermanentScope, kPermanentScope);
+  return requests_.find_record(request.request_id, std::min(received_scope, state_.request_scope),
+                               state_.request_scope);
 }
 
 void Ledger::follow_log() {
-  if (!log_.contains(position_)) {
-    context_.record_event("ledger_rebuilt");
-    reset_state();
-  }
+  if (!log_.contains(position_)) restore_checkpoint();
   while (position_.index < log_.get_last_index()) {
     apply_appended(decode_entry(log_.get_entry(position_.index + 1)));
+  }
+}
+
+void Ledger::restore_checkpoint() {
+  while (!checkpoints_.empty() && !log_.contains(checkpoints_.back().position))
+    checkpoints_.pop_back();
+  context_.record_event(checkpoints_.empty() ? "ledger_rebuilt" : "ledger_checkpoint_restored");
+  position_ = checkpoints_.empty() ? LogPosition() : checkpoints_.back().position;
+  state_ = checkpoints_.empty() ? LedgerState(context_.rig) : checkpoints_.back().state;
+  requests_.truncate_after(position_.index);
+  for (const auto& [index, record, stamped] : state_.undecided) {
+    record->decision_index = {};
+    record->set_reply(stamped, ReplyStatus::kUnconfirmed);
   }
 }
 
 void Ledger::apply_appended(Operation operation) {
   position_ = log_.get_position(position_.index + 1);
   std::visit([this](auto& alternative) { apply_operation(alternative); }, operation);
+  state_.shows.expire_load(position_.index);
+
+  const auto checkpoint_index =
+      checkpoints_.empty() ? LogIndex() : checkpoints_.back().position.index;
+  if (position_.index - checkpoint_index <
+          kSnapshotIntervalsPerCheckpoint * context_.rig.snapshot_interval ||
+      state_.shows.is_loading())
+    return;
+  checkpoints_.push_back({position_, state_});
+  if (checkpoints_.size() > kCheckpointCount) checkpoints_.pop_front();
 }
 
-RequestRecord& Ledger::add_record(const StampedRequest& stamped) {
-  const auto& request = stamped.request;
-  state_.schedule_budget.expire_through(stamped.received_frame);
-  return state_.requests[request.request_id] = {
-             .fingerprint = compute_fingerprint(request),
-             .is_cue = std::holds_alternative<Cue>(request.command),
-             .reply = {.log_index = position_.index,
-                       .received_frame = stamped.received_frame,
-                       .requested_frame = stamped.requested_frame,
-                       .assigned_frame = stamped.assigned_frame,
-                       .skipped_surfaces = stamped.skipped_surfaces.to_vector()}};
-}
-
-void Ledger::refuse_request(const RefusedRequest& refused) {
-  auto& record = state_.requests.at(refused.stamped.request.request_id);
+void Ledger::decide_request(RequestRecord& record, const StampedRequest& stamped,
+                            ReplyStatus status, const Refusal& failure) const {
   record.decision_index = position_.index;
-  record.reply.status = ReplyStatus::kRefused;
-  record.reply.reason = refused.refusal.reason;
-  record.reply.assigned_frame = {};
-  record.reply.skipped_surfaces.clear();
-  record.reply.failed_surfaces = refused.refusal.dark_surfaces.to_vector();
-  record.reply.failed_players = refused.refusal.players_without_media;
-  state_.media_switches.erase(record.reply.log_index);
+  record.set_reply(stamped, status, failure);
 }
 
 void Ledger::apply_operation(StampedRequest& stamped) {
-  auto& record = add_record(stamped);
-  const auto& request = stamped.request;
-  const auto* change = std::get_if<ServiceChange>(&request.command);
-  if (change == nullptr) {
-    if (!request.at_frame && !request.delay_frames) {
-      state_.minimum_frame = std::max(state_.minimum_frame, stamped.assigned_frame);
-    }
-    if (const auto* media = std::get_if<MediaSwitch>(&request.command))
-      state_.media_switches[position_.index] = *media;
-    state_.schedule_budget.add_request(position_.index, stamped);
-    state_.undecided.push_back({position_, std::move(stamped)});
+  auto& record = requests_.add_record(position_.index, stamped);
+  auto& request = stamped.request;
+  if (!is_timed(request)) {
+    decide_request(record, stamped, ReplyStatus::kAcknowledged);
+    apply_untimed(request);
     return;
   }
-  record.decision_index = position_.index;
-  record.reply.status = ReplyStatus::kAcknowledged;
-  if (change->in_service) {
+  record.set_reply(stamped, ReplyStatus::kUnconfirmed);
+  if (!request.at_frame && !request.delay_frames) {
+    state_.minimum_frame = std::max(state_.minimum_frame, stamped.assigned_frame);
+  }
+  if (const auto* media = std::get_if<MediaSwitch>(&request.command)) {
+    state_.media_switches[position_.index] = *media;
+    state_.last_chase_input_index = position_.index;
+  }
+  if (stamped.resolution) {
+    apply_resolution(state_.transport, stamped);
+    state_.go_filter.add_original(position_.index, stamped);
+    if (has_verb(request, fires_cue)) state_.last_go = &record;
+    if (has_verb(request, [](TransportVerb verb) { return verb >= TransportVerb::kPause; }))
+      state_.last_chase_input_index = position_.index;
+  }
+  state_.schedule_budget.add_request(position_.index, stamped);
+  state_.undecided.push_back({position_.index, &record, std::move(stamped)});
+}
+
+void Ledger::apply_untimed(Request& request) {
+  const auto* change = std::get_if<ServiceChange>(&request.command);
+  if (change == nullptr) {
+    state_.shows.add_part(std::get<ShowPart>(std::move(request.command)), position_.index);
+  } else if (change->in_service) {
     state_.out_of_service.erase(change->surface);
     state_.disabled_by_operator.erase(change->surface);
   } else {
@@ -97,28 +127,34 @@ void Ledger::apply_operation(StampedRequest& stamped) {
 }
 
 void Ledger::apply_operation(const RefusedRequest& refused) {
-  add_record(refused.stamped);
-  refuse_request(refused);
+  auto& record = requests_.add_record(position_.index, refused.stamped);
+  decide_request(record, refused.stamped, ReplyStatus::kRefused, refused.refusal);
+  if (refused.refusal.reason == RefusalReason::kDuplicateGo) {
+    state_.go_filter.add_duplicate(refused.stamped);
+  } else if (has_verb(refused.stamped.request, fires_cue)) {
+    state_.last_go = &record;
+  }
 }
 
 void Ledger::apply_operation(const Reschedule& reschedule) {
   state_.release_index = std::max(state_.release_index, reschedule.release_index);
   state_.minimum_frame = std::max(state_.minimum_frame, reschedule.frame);
-  for (auto& [position, stamped] : std::exchange(state_.undecided, {})) {
-    if (const auto* refusal = reschedule.find_refusal(position.index)) {
-      refuse_request({std::move(stamped), *refusal});
+  state_.transport = state_.decided_transport;
+  for (auto& [index, record, stamped] : std::exchange(state_.undecided, {})) {
+    if (const auto* refusal = reschedule.find_refusal(index)) {
+      decide_request(*record, stamped, ReplyStatus::kRefused, *refusal);
+      state_.media_switches.erase(index);
+      if (stamped.resolution) state_.go_filter.remove_original(index);
       continue;
     }
-    if (position.index > reschedule.release_index) {
+    if (index > reschedule.release_index) {
       stamped.assigned_frame = std::max(stamped.assigned_frame, reschedule.frame);
       stamped.skipped_surfaces =
-          stamped.skipped_surfaces |
-          (get_addressed_surfaces(stamped.request) & reschedule.out_of_service);
-      auto& reply = state_.requests.at(stamped.request.request_id).reply;
-      reply.assigned_frame = stamped.assigned_frame;
-      reply.skipped_surfaces = stamped.skipped_surfaces.to_vector();
+          stamped.skipped_surfaces | (stamped.get_addressed_surfaces() & reschedule.out_of_service);
+      record->set_reply(stamped, ReplyStatus::kUnconfirmed);
     }
-    state_.undecided.push_back({position, std::move(stamped)});
+    apply_resolution(state_.transport, stamped);
+    state_.undecided.push_back({index, record, std::move(stamped)});
   }
 }
 
@@ -127,19 +163,18 @@ void Ledger::apply_operation(const Outcome& outcome) {
   state_.minimum_frame = std::max(state_.minimum_frame, outcome.settled_frame + 1);
   state_.release_index = std::max(state_.release_index, outcome.last_index);
   for (auto& undecided = state_.undecided;
-       !undecided.empty() && undecided.front().position.index <= outcome.last_index;
-       undecided.pop_front()) {
-    const auto index = undecided.front().position.index;
-    const auto& stamped = undecided.front().stamped;
-    state_.schedule_budget.remove_cue({stamped.target_frame, stamped.target_index});
-    auto& record = state_.requests.at(stamped.request.request_id);
-    record.decision_index = position_.index;
+       !undecided.empty() && undecided.front().index <= outcome.last_index; undecided.pop_front()) {
+    const auto& [index, record, stamped] = undecided.front();
+    state_.schedule_budget.apply_decision(index, stamped);
+    apply_resolution(state_.decided_transport, stamped);
+    if (stamped.request_scope == kPermanentScope) ++state_.request_scope;
     const auto unconfirmed =
         std::ranges::lower_bound(outcome.unconfirmed_cues, index, {}, &UnconfirmedCue::index);
     if (unconfirmed != outcome.unconfirmed_cues.end() && unconfirmed->index == index) {
-      record.reply.failed_surfaces = unconfirmed->surfaces.to_vector();
+      decide_request(*record, stamped, ReplyStatus::kUnconfirmed,
+                     {.dark_surfaces = unconfirmed->surfaces});
     } else {
-      record.reply.status = ReplyStatus::kAcknowledged;
+      decide_request(*record, stamped, ReplyStatus::kAcknowledged);
     }
   }
 }

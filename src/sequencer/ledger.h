@@ -2,33 +2,28 @@
 
 #include <deque>
 #include <map>
-#include <optional>
-#include <string>
-#include <unordered_map>
 
+#include "cuelist/go_filter.h"
+#include "cuelist/resolver.h"
 #include "model/node.h"
+#include "sequencer/request_table.h"
 #include "sequencer/schedule_budget.h"
 
 namespace cuelock {
 
-struct RequestRecord {
-  std::uint64_t fingerprint = 0;
-  bool is_cue = false;
-  /// The entry that decides `reply`. The reply is final once that entry is committed.
-  std::optional<LogIndex> decision_index;
-  Reply reply;
-};
-
 struct UndecidedRequest {
-  LogPosition position;
+  LogIndex index;
+  RequestRecord* record = nullptr;
   /// With every later Reschedule applied.
   StampedRequest stamped;
 };
 
-/// What a voter derives from its whole log, uncommitted entries included.
+/// What a voter derives from its whole log, uncommitted entries included, apart from the table of
+/// requests. Its size does not grow with the log.
 struct LedgerState {
-  std::unordered_map<std::string, RequestRecord> requests;
-  /// Cues and cancels that no Outcome covers yet.
+  explicit LedgerState(const Rig& rig);
+
+  /// Timed requests that no Outcome covers yet.
   std::deque<UndecidedRequest> undecided;
   LogIndex decided_index;
   /// The highest index that an entry declares released.
@@ -41,30 +36,56 @@ struct LedgerState {
   SurfaceSet disabled_by_operator;
   /// The last logged epoch of each surface.
   std::vector<Epoch> epochs;
-
   /// The media switches that were not refused, by index. The initial version has index 0.
   std::map<LogIndex, MediaSwitch> media_switches;
+
+  ShowLoader shows;
+  /// The state after the decided requests, and after the undecided ones too.
+  TransportState decided_transport;
+  TransportState transport;
+  GoFilter go_filter;
+  /// The last GO that was not a duplicate.
+  const RequestRecord* last_go = nullptr;
+  std::int64_t request_scope = 0;
+  /// The last media switch, anchor, or command that starts or stops the timecode chase.
+  LogIndex last_chase_input_index;
+
+  [[nodiscard]] LogIndex get_last_go_index() const {
+    return last_go != nullptr ? last_go->log_index : LogIndex();
+  }
 
   [[nodiscard]] const MediaSwitch& get_media() const { return media_switches.rbegin()->second; }
   /// The last version other than the active one, or 0.
   [[nodiscard]] MediaVersion get_previous_media_version() const;
-  [[nodiscard]] const RequestRecord* find_request(const std::string& request_id) const;
 };
 
-/// Keeps a LedgerState equal to a function of the log. Every voter has one, which is why each
-/// gives the same answer to a request.
+/// Keeps a LedgerState and a RequestTable equal to a function of the log. Every voter has one,
+/// which is why each gives the same answer to a request.
 class Ledger {
  public:
   Ledger(NodeContext& context, const Log& log);
 
-  /// Reads new entries, or the whole log again if a suffix was replaced.
+  /// Reads new entries. If a suffix was replaced, it first returns to a checkpoint before it.
   void follow_log();
   /// The same for a log that has only gained `operation`, without decoding it.
   void apply_appended(Operation operation);
+
   [[nodiscard]] const LedgerState& get_state() const { return state_; }
+  [[nodiscard]] const RequestTable& get_requests() const { return requests_; }
+  /// The record of the first attempt at `request`, which reached a voter in `received_scope`.
+  [[nodiscard]] const RequestRecord* find_record(const Request& request,
+                                                 std::int64_t received_scope) const;
+  [[nodiscard]] ShowInputs get_show_inputs() const {
+    return {context_.rig, *state_.shows.get_loaded(), state_.transport, state_.get_media()};
+  }
 
  private:
-  void reset_state();
+  struct Checkpoint {
+    LogPosition position;
+    LedgerState state;
+  };
+
+  void restore_checkpoint();
   void apply_operation(StampedRequest& stamped);
   void apply_operation(const RefusedRequest& refused);
   void apply_operation(const Reschedule& reschedule);
@@ -72,13 +93,17 @@ class Ledger {
   void apply_operation(const TakeoverList& list);
   void apply_operation(const TermStart& /*unused*/) {}
   void apply_operation(const Readmit& /*unused*/) {}
-  RequestRecord& add_record(const StampedRequest& stamped);
-  void refuse_request(const RefusedRequest& refused);
+  void apply_operation(const HostAssignment& /*unused*/) {}
+  void apply_untimed(Request& request);
+  void decide_request(RequestRecord& record, const StampedRequest& stamped, ReplyStatus status,
+                      const Refusal& failure = {}) const;
 
   NodeContext& context_;
   const Log& log_;
   LogPosition position_;
   LedgerState state_;
+  RequestTable requests_;
+  std::deque<Checkpoint> checkpoints_;
 };
 
 }  // namespace cuelock

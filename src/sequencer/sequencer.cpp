@@ -39,7 +39,9 @@ void Sequencer::stamp_batch() {
   next_batch_time_ = context_.now + (sustained_time_ - context_.now) / kBatchGapDivisor;
   const auto inputs = get_stamp_inputs();
   for (auto& received : queued_requests_) {
-    if (inputs.ledger.find_request(received.request.request_id) != nullptr) continue;
+    if (received.received_scope > ledger_.get_state().request_scope ||
+        ledger_.find_record(received.request, received.received_scope) != nullptr)
+      continue;
     auto operation = stamp_request(std::move(received), inputs);
     const auto* refused = std::get_if<RefusedRequest>(&operation);
     // A refusal is final, so it must not rest on reports that have merely not arrived yet.
@@ -88,6 +90,18 @@ void Sequencer::log_takeovers(const SinkStatus& status) {
   if (!list.takeovers.empty()) append_operation(list);
 }
 
+void Sequencer::chase_timecode(const TimecodeTracker& tracker) {
+  // An anchor cannot be refused, so it must not depend on a request that still can.
+  const auto& ledger = ledger_.get_state();
+  if (!is_accepting() || (!ledger.undecided.empty() &&
+                          ledger.undecided.front().index <= ledger.last_chase_input_index))
+    return;
+  const auto inputs = get_stamp_inputs();
+  auto anchors = chase_.make_anchors(tracker, ledger_.get_show_inputs(),
+                                     context_.rig.frame_rate.get_frame_at(inputs.now));
+  if (!anchors.empty()) append_operation(stamp_anchors(std::move(anchors), inputs));
+}
+
 void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters) {
   stamp_batch();
   if (is_round_open()) check_unreleased_requests();
@@ -113,8 +127,8 @@ bool Sequencer::is_accepting() const {
 }
 
 StampInputs Sequencer::get_stamp_inputs() const {
-  return {context_.rig, ledger_.get_state(), clock_.get_estimate()->to_show_time(context_.now),
-          dark_surfaces_, media_table_};
+  return {context_.rig, ledger_, clock_.get_estimate()->to_show_time(context_.now), dark_surfaces_,
+          media_table_};
 }
 
 LogIndex Sequencer::append_operation(Operation operation) {
@@ -141,12 +155,12 @@ void Sequencer::append_outcome(Outcome outcome) {
                 [&](const UnconfirmedCue& cue) { return cue.index <= ledger.decided_index; });
   if (!outcome.unconfirmed_cues.empty()) {
     context_.record_event("cue_unconfirmed");
-  } else if (outcome.last_index < ledger.undecided.front().position.index) {
+  } else if (outcome.last_index < ledger.undecided.front().index) {
     return;
   }
   outcome.settled_frame = context_.rig.frame_rate.get_frame_at(get_stamp_inputs().now);
-  for (const auto& [position, stamped] : ledger.undecided) {
-    if (position.index <= outcome.last_index) continue;
+  for (const auto& [index, record, stamped] : ledger.undecided) {
+    if (index <= outcome.last_index) continue;
     outcome.settled_frame = std::min(outcome.settled_frame, stamped.assigned_frame - 1);
   }
   append_operation(std::move(outcome));
@@ -167,8 +181,8 @@ void Sequencer::update_optional_surfaces() {
 void Sequencer::check_unreleased_requests() {
   std::optional<ShowFrame> earliest_frame;
   const bool any_dark = !dark_surfaces_.empty();
-  for (const auto& [position, stamped] : ledger_.get_state().undecided) {
-    if (position.index <= release_index_) continue;
+  for (const auto& [index, record, stamped] : ledger_.get_state().undecided) {
+    if (index <= release_index_) continue;
     if (any_dark && !(stamped.get_required_surfaces() & dark_surfaces_).empty()) {
       // This request would block every later one until its cutoff.
       context_.record_event("required_surface_went_dark");

@@ -2,6 +2,7 @@
 
 #include "clock/clock_follower.h"
 #include "consensus/voter_store.h"
+#include "cuelist/chase.h"
 #include "sequencer/sink_link.h"
 #include "sequencer/stamping.h"
 
@@ -24,6 +25,7 @@ class Sequencer {
   /// Requires that the log has `report.release`.
   void receive_report(NodeId sender, const ReleaseReport& report);
   void log_takeovers(const SinkStatus& status);
+  void chase_timecode(const TimecodeTracker& tracker);
   void poll(LogIndex commit_index, VoterSet healthy_voters);
 
   [[nodiscard]] Term get_term() const { return request_.round.term; }
@@ -48,6 +50,7 @@ class Sequencer {
   const ClockFollower& clock_;
   const MediaTable& media_table_;
   SinkLink link_;
+  Chase chase_;
   /// The state of the current round, in the form in which the sink receives it.
   ReleaseRequest request_;
   LogIndex release_index_;

@@ -10,7 +10,7 @@ namespace cuelock {
 /// What the leader knows when it stamps.
 struct StampInputs {
   const Rig& rig;
-  const LedgerState& ledger;
+  const Ledger& ledger;
   ShowTime now;
   SurfaceSet dark_surfaces;
   const MediaTable& media_table;
@@ -18,6 +18,10 @@ struct StampInputs {
 
 /// Returns a StampedRequest or a RefusedRequest.
 [[nodiscard]] Operation stamp_request(ReceivedRequest received, const StampInputs& inputs);
+
+/// Anchors address no surface and may be deferred without limit, so they are never refused.
+[[nodiscard]] StampedRequest stamp_anchors(std::vector<ResolvedOperation> anchors,
+                                           const StampInputs& inputs);
 
 /// Gives the requests above `release_index` another frame. `miss_count` is the number of
 /// consecutive missed cutoffs.

@@ -8,9 +8,10 @@ constexpr std::size_t kMaxReportedCueCount = 64;
 }  // namespace
 
 void ConfirmationTracker::add_request(const TimedRequest& request) {
-  if (request.required_surfaces.empty()) return;
-  open_cues_[request.key.index] = {request.key.frame, request.stamp_index,
-                                   request.required_surfaces};
+  const auto surfaces = request.get_required_surfaces();
+  if (!surfaces.empty())
+    open_cues_.insert_or_assign(open_cues_.end(), request.key.index,
+                                OpenCue{request.key.frame, request.stamp_index, surfaces});
 }
 
 SurfaceSet ConfirmationTracker::get_missing_surfaces() const {
@@ -21,11 +22,19 @@ SurfaceSet ConfirmationTracker::get_missing_surfaces() const {
 
 void ConfirmationTracker::confirm_adoption(SurfaceId surface, LogIndex release_index,
                                            ShowFrame first_frame) {
-  for (auto entry = open_cues_.begin();
-       entry != open_cues_.end() && entry->first <= release_index;) {
-    auto& [frame, required_release, missing_surfaces] = entry->second;
-    if (frame >= first_frame && release_index >= required_release) missing_surfaces.erase(surface);
-    entry = missing_surfaces.empty() ? open_cues_.erase(entry) : std::next(entry);
+  adoptions_[{release_index, first_frame}].insert(surface);
+}
+
+void ConfirmationTracker::apply_adoptions() {
+  for (const auto& [adoption, surfaces] : std::exchange(adoptions_, {})) {
+    const auto [release_index, first_frame] = adoption;
+    for (auto entry = open_cues_.begin();
+         entry != open_cues_.end() && entry->first <= release_index;) {
+      auto& [frame, required_release, missing_surfaces] = entry->second;
+      if (frame >= first_frame && release_index >= required_release)
+        missing_surfaces = missing_surfaces - surfaces;
+      entry = missing_surfaces.empty() ? open_cues_.erase(entry) : std::next(entry);
+    }
   }
 }
 

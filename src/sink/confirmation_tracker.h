@@ -14,6 +14,8 @@ class ConfirmationTracker {
   /// `surface` shows, on their frames, the cues up to `release_index` that start at or after
   /// `first_frame`.
   void confirm_adoption(SurfaceId surface, LogIndex release_index, ShowFrame first_frame);
+  /// Applies the adoptions so far. Most are equal, and those take one pass over the cues together.
+  void apply_adoptions();
   /// Fixes the results of the cues up to `tick`. `presented` confirm those of `tick` itself.
   void close_tick(ShowFrame tick, const SurfaceSet& presented, const SurfaceSet& dark);
   /// Drops the results that a released Outcome has recorded.
@@ -33,6 +35,7 @@ class ConfirmationTracker {
     SurfaceSet missing_surfaces;
   };
 
+  std::map<std::pair<LogIndex, ShowFrame>, SurfaceSet> adoptions_;
   std::map<LogIndex, OpenCue> open_cues_;
   std::map<LogIndex, SurfaceSet> unconfirmed_cues_;
 };

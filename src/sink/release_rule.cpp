@@ -27,7 +27,8 @@ std::optional<LogPosition> find_releasable_position(const ReleaseInputs& inputs)
     const auto is_held = [&](SurfaceId surface) {
       return inputs.players.get_held_index(surface, request.limit) >= pending.key.index;
     };
-    const auto required = pending.required_surfaces & exempt_surfaces;
+    const auto required =
+        exempt_surfaces.empty() ? SurfaceSet() : pending.get_required_surfaces() & exempt_surfaces;
     if (pending.key.frame < first_open_frame ||
         !std::ranges::all_of(required.to_vector(), is_held)) {
       index = pending.key.index - 1;

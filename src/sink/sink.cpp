@@ -12,11 +12,10 @@ namespace {
 constexpr Duration kRestartWarmUpTimeout = 50ms;
 constexpr Duration kColdWarmUpTimeout = 2s;
 
-/// The sink settles for a player's snapshot only if no node has sent it entries for this long.
-constexpr Duration kSnapshotDelay = 50ms;
 constexpr Duration kStatusInterval = 100ms;
-/// When lost releases and records are repaired, as percentages of a tick before its deadline.
-constexpr std::array kRepairPercentages{50, 32, 16};
+/// When lost releases and records are repaired, as percentages of the render window before the
+/// deadline. Players that share a host render in its first half.
+constexpr std::array kRepairPercentages{38, 25, 12};
 
 std::optional<ShowTime> get_marked_time(const SinkStore& store, const Rig& rig) {
   const auto tick = store.get_marked_tick();
@@ -49,20 +48,13 @@ void Sink::receive_message(const Origin& origin, const Message& message) {
                    leader_link_.receive_request(origin.node, request);
                    feed_.get_fetcher().announce_position(origin.node, request.limit);
                  },
-                 [&](const FeedUpdate& update) {
-                   if (!update.slice.entries.empty() && log_.can_attach(update.slice.previous))
-                     feed_time_ = context_.now;
-                   feed_.receive_update(origin.node, update, release);
-                 },
+                 [&](const FeedUpdate& update) { handle_update(origin, update); },
+                 [&](const SinkCommand& command) { handle_command(origin, command); },
                  [&](const FetchRequest& request) {
                    // Voters take the entries up to `release` for committed.
-                   if (log_.contains(release))
-                     feed_.get_server().serve_fetch(origin.node, request, release);
+                   if (log_.contains(release)) feed_.serve_fetch(origin.node, request, release);
                  },
-                 [&](const Snapshot& snapshot) {
-                   if (!presenting_ && context_.now - feed_time_ > kSnapshotDelay)
-                     feed_.receive_snapshot(snapshot);
-                 },
+                 [&](const Snapshot& snapshot) { feed_.receive_snapshot(snapshot, release); },
                  [&](const MediaReport& report) { media_table_.merge_report(report); },
                  [&](const ClockProbe& probe) { clock_.answer_probe(origin, probe); },
                  [&](const ClockReply& reply) { clock_.receive_reply(origin, reply); },
@@ -89,7 +81,36 @@ void Sink::handle_report(const Origin& origin, const PlayerReport& report) {
   }
 }
 
+void Sink::handle_update(const Origin& origin, const FeedUpdate& update) {
+  const auto partial_index = feed_.get_partial_index();
+  feed_.receive_update(origin.node, update, store_.get_release());
+  // The complete entries tell which surfaces must still confirm them.
+  if (feed_.get_partial_index() == LogIndex() && partial_index > timeline_.get_decided_index())
+    timeline_.request_rebuild(LogIndex());
+}
+
+void Sink::handle_command(const Origin& origin, const SinkCommand& command) {
+  auto& reply = command_replies_[origin.incarnation];
+  if (command.sequence > reply.sequence)
+    reply = {origin.incarnation, command.sequence, execute_command(command.verb, command.player)};
+  context_.send_message(origin.node, reply);
+}
+
+bool Sink::execute_command(SinkVerb verb, NodeId player) {
+  bool executed = true;
+  if (verb == SinkVerb::kMute || verb == SinkVerb::kRestore) {
+    context_.record_event(verb == SinkVerb::kMute ? "muted" : "restored");
+    store_.set_mute(verb == SinkVerb::kMute ? MuteState::kRequested : MuteState::kOff);
+  } else {
+    executed = switcher_.execute_command(verb, player);
+  }
+  // It precedes the answer, so that the operator's next status query shows the effect.
+  if (clock_.is_running()) send_status();
+  return executed;
+}
+
 void Sink::poll() {
+  confirmations_.apply_adoptions();
   const bool was_running = clock_.is_running();
   clock_.poll();
   feed_.poll(store_.get_release());
@@ -110,8 +131,9 @@ void Sink::start_ticks() {
   tick_start_time_ = context_.now;
   open_tick_ = get_frame_at(context_.now) + 1;
   // A fence rises by at most 2 per tick, so no earlier incarnation has leased a higher epoch.
-  const bool is_first_start = clock_.to_show_time(context_.now) == ShowTime();
-  switcher_.reset_fences(Epoch(is_first_start ? 0 : 2 * open_tick_.value));
+  switcher_.reset_fences(Epoch(clock_.is_first_start() ? 0 : 2 * open_tick_.value));
+  if (!clock_.is_first_start() && !clock_.is_inherited() && store_.get_mute() == MuteState::kOff)
+    store_.set_mute(MuteState::kAfterRestart);
 }
 
 void Sink::follow_log() {
@@ -129,7 +151,8 @@ void Sink::close_due_ticks() {
         presenting_ ? present_tick(context_.now - get_tick_deadline()) : SurfaceSet();
     confirmations_.close_tick(open_tick_, presented, switcher_.get_dark_surfaces());
     switcher_.discard_tick(open_tick_);
-    store_.store_released(log_, clock_.get_bound());
+    store_.store_released(feed_.get_partial_index() == LogIndex() ? &log_ : nullptr,
+                          clock_.get_bound());
     announcer_.start_tick();
     ++open_tick_;
     repair_count_ = 0;
@@ -148,31 +171,33 @@ bool Sink::is_warm_up_over() {
 SurfaceSet Sink::present_tick(Duration lateness) {
   const auto release = store_.get_release();
   store_.write_marker(release, open_tick_);
-  const auto previous_statuses = switcher_.get_statuses();
+
   auto records = switcher_.close_tick(open_tick_, timeline_.advance_to(open_tick_).history,
                                       lateness > context_.rig.frame_rate.get_period());
-  if (switcher_.get_statuses() != previous_statuses) next_status_time_ = context_.now;
+  if (switcher_.get_statuses() != reported_statuses_) next_status_time_ = context_.now;
+  outputs_.add_tick(open_tick_, records);
 
+  const auto first_frame = get_frame_at(context_.now) + 2;
   SurfaceSet presented;
-  for (const auto& record : records) {
-    if (record.verdict == Verdict::kPresented)
-      presented.insert(context_.rig.get_surface(record.player));
-  }
-  // A report that arrived before its player was ready is not repeated.
-  for (const auto surface : presented.to_vector()) {
+  for (SurfaceId surface; surface.value < context_.rig.surfaces.size(); ++surface) {
+    if (!switcher_.get_statuses()[surface.value].on_air) continue;
+    presented.insert(surface);
+    // A report that arrived before its player was ready is not repeated.
     confirmations_.confirm_adoption(surface, players_.get_adopted_index(surface, log_),
-                                    get_frame_at(context_.now) + 2);
+                                    first_frame);
   }
-  recorder_.record_tick({open_tick_, context_.now, lateness, release.index, std::move(records)});
+  confirmations_.apply_adoptions();
+  recorder_.record_tick({open_tick_, context_.now, lateness, release.index, std::move(records),
+                         store_.get_mute() != MuteState::kOff});
   return presented;
 }
 
 void Sink::repair_losses() {
   const auto previous_count = repair_count_;
-  const auto period = context_.rig.frame_rate.get_period();
+  const auto window = context_.rig.get_render_window();
   while (repair_count_ < kRepairPercentages.size() &&
          context_.check_deadline(get_tick_deadline() -
-                                 period * kRepairPercentages.at(repair_count_) / 100)) {
+                                 window * kRepairPercentages.at(repair_count_) / 100)) {
     ++repair_count_;
   }
   if (repair_count_ == previous_count) return;
@@ -189,6 +214,11 @@ void Sink::release_entries() {
        leader_link_.get_request(), log_, store_.get_release().index, timeline_.get_unreleased(),
        players_, get_dark_surfaces()});
   if (!release) return;
+  if (const auto unreleased = timeline_.get_unreleased();
+      !unreleased.empty() && unreleased.front().key.index <= release->index) {
+    release_margin_ =
+        context_.rig.get_cutoff(unreleased.front().key.frame) - clock_.to_show_time(context_.now);
+  }
   store_.write_marker(*release, open_tick_ - 1);
   follow_log();
 }
@@ -196,20 +226,30 @@ void Sink::release_entries() {
 void Sink::report_to_voters() {
   const auto& request = leader_link_.get_request();
   const auto release = store_.get_release();
+  const bool knows_results =
+      has_current_release() &&
+      feed_.get_partial_index() <= std::max(request.decided_index, timeline_.get_decided_index());
   leader_link_.send_report(
       {request.round, context_.incarnation, clock_.get_bound().era, presenting_, release,
-       has_current_release() ? confirmations_.get_outcome(request.decided_index, release.index)
-                             : Outcome(),
+       knows_results ? confirmations_.get_outcome(request.decided_index, release.index) : Outcome(),
        get_dark_surfaces()});
   if (context_.check_interval(next_media_report_time_, kMediaReportInterval))
     media_table_.send_to_voters();
   if (context_.check_interval(next_status_time_, kStatusInterval)) {
-    context_.multicast_message(
-        context_.rig.list_nodes(Role::kVoter),
-        SinkStatus{release, std::max(request.round.term, log_.get_last_position().term),
-                   presenting_, recorder_.is_failing(), announcer_.get_surface_statuses(),
-                   clock_.to_show_time(context_.now)});
+    context_.multicast_message(context_.rig.list_nodes(Role::kVoter), outputs_.make_report(),
+                               Delivery::kDeferred);
+    send_status();
   }
+}
+
+void Sink::send_status() {
+  reported_statuses_ = switcher_.get_statuses();
+  context_.multicast_message(
+      context_.rig.list_nodes(Role::kVoter),
+      SinkStatus{store_.get_release(),
+                 std::max(leader_link_.get_request().round.term, log_.get_last_position().term),
+                 presenting_, recorder_.is_failing(), announcer_.get_surface_statuses(),
+                 clock_.to_show_time(context_.now), store_.get_mute(), release_margin_});
 }
 
 ClusterStatus Sink::get_status() const {
@@ -221,8 +261,11 @@ ClusterStatus Sink::get_status() const {
                        .release_index = store_.get_release().index,
                        .out_of_service = request.out_of_service,
                        .surfaces = announcer_.get_surface_statuses(),
-                       .media_version = timeline_.get_state().media.version,
-                       .players = media_table_.list_players()};
+                       .media_version = timeline_.get_state().media->version,
+                       .players = media_table_.list_players(),
+                       .mute = store_.get_mute(),
+                       .release_margin = release_margin_};
+  if (presenting_) status.outputs = outputs_.make_report().index_by_surface(context_.rig);
   if (clock_.is_running()) status.show_frame = get_frame_at(context_.now);
   if (leader_link_.is_leader_reachable()) {
     status.leader = request.leader;
@@ -239,8 +282,10 @@ bool Sink::has_current_release() const {
 SurfaceSet Sink::get_dark_surfaces() const {
   if (presenting_) return switcher_.get_dark_surfaces();
   // Presentation may be waiting for a release, which a surface without players must not block.
-  return context_.now - tick_start_time_ < kDarkDelay ? SurfaceSet()
-                                                      : players_.find_unready_surfaces();
+  // But the sink waits longer for the first player, or no other node might have that release.
+  const auto unready = players_.find_unready_surfaces();
+  const auto delay = unready == context_.rig.get_all_surfaces() ? kColdWarmUpTimeout : kDarkDelay;
+  return context_.now - tick_start_time_ < delay ? SurfaceSet() : unready;
 }
 
 ShowFrame Sink::get_frame_at(LocalTime time) const {

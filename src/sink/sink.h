@@ -6,6 +6,7 @@
 #include "sink/announcer.h"
 #include "sink/confirmation_tracker.h"
 #include "sink/leader_link.h"
+#include "sink/output_stage.h"
 #include "sink/player_table.h"
 #include "sink/sink_store.h"
 #include "sink/switcher.h"
@@ -25,11 +26,16 @@ class Sink final : public Node {
   void receive_message(const Origin& origin, const Message& message) override;
   void poll() override;
 
+  /// Takes effect on the next tick. Returns false if the player of a kTakeOver could not take over.
+  bool execute_command(SinkVerb verb, NodeId player = {});
   [[nodiscard]] ClusterStatus get_status() const;
 
  private:
   void handle_record(const Origin& origin, const FrameRecord& record);
   void handle_report(const Origin& origin, const PlayerReport& report);
+
+  void handle_command(const Origin& origin, const SinkCommand& command);
+  void handle_update(const Origin& origin, const FeedUpdate& update);
 
   void start_ticks();
   void follow_log();
@@ -41,6 +47,7 @@ class Sink final : public Node {
   void release_entries();
 
   void report_to_voters();
+  void send_status();
 
   /// True if the release is exact and the log has it.
   [[nodiscard]] bool has_current_release() const;
@@ -61,11 +68,16 @@ class Sink final : public Node {
   MediaTable media_table_;
   LeaderLink leader_link_;
   Announcer announcer_;
+  OutputStage outputs_{context_.rig};
+  /// The last command of each voter process, so that a delayed copy is not executed again.
+  std::map<Incarnation, SinkCommandReply> command_replies_;
+  std::optional<Duration> release_margin_;
+  std::vector<SurfaceStatus> reported_statuses_;
 
   /// The next tick to close. It advances whenever the clock runs, also before presentation starts.
   ShowFrame open_tick_;
   LocalTime tick_start_time_;
-  LocalTime feed_time_ = context_.now;
+
   std::size_t repair_count_ = 0;
   bool presenting_ = false;
   LocalTime warm_up_start_ = kDistantFuture;

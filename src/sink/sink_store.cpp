@@ -1,6 +1,12 @@
 #include "sink/sink_store.h"
 
 namespace cuelock {
+namespace {
+
+/// The marker's last integer holds the MuteState above the tick.
+constexpr std::uint64_t kMuteUnit = std::uint64_t{1} << 56U;
+
+}  // namespace
 
 SinkStore::SinkStore(NodeContext& context, Disk& disk)
     : disk_(disk),
@@ -9,7 +15,8 @@ SinkStore::SinkStore(NodeContext& context, Disk& disk)
   if (const auto marker = disk.read_marker()) {
     const auto [term, index, tick] = *marker;
     release_ = {Term(term), LogIndex(index)};
-    marked_tick_ = ShowFrame(tick);
+    marked_tick_ = ShowFrame(tick % kMuteUnit);
+    file_.get_hard_state().mute = static_cast<MuteState>(tick / kMuteUnit);
   }
 }
 
@@ -18,15 +25,19 @@ void SinkStore::write_marker(LogPosition release, ShowFrame tick) {
   marked_tick_ = tick;
   disk_.write_marker(Marker{static_cast<std::uint64_t>(release.term.value),
                             static_cast<std::uint64_t>(release.index.value),
-                            static_cast<std::uint64_t>(tick.value)});
+                            tick.value + (static_cast<std::uint64_t>(get_mute()) * kMuteUnit)});
 }
 
-void SinkStore::store_released(const Log& log, const ClockBound& clock_bound) {
+void SinkStore::set_mute(MuteState mute) {
+  file_.get_hard_state().mute = mute;
+  if (marked_tick_) write_marker(release_, *marked_tick_);
+}
+
+void SinkStore::store_released(const Log* log, const ClockBound& clock_bound) {
   const auto stored = file_.get_log().get_last_position();
-  const auto after = log.can_attach(stored) ? stored.index : LogIndex();
-  // After a snapshot the file cannot be continued. It stays a valid lower bound.
-  if (stored < release_ && log.can_attach(release_) && after >= log.get_base().index) {
-    file_.merge_slice(log.copy_slice(after, release_.index));
+  if (log != nullptr && stored < release_ && log->can_attach(release_)) {
+    file_.merge_slice(
+        log->copy_slice(log->can_attach(stored) ? stored.index : LogIndex(), release_.index));
   }
   file_.get_hard_state().clock_bound = clock_bound;
   file_.finish_write();

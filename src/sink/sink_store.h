@@ -19,8 +19,11 @@ class SinkStore {
 
   /// Must precede any use or announcement of `release`, and the presentation of `tick`.
   void write_marker(LogPosition release, ShowFrame tick);
-  /// Starts storing the released part of `log`, unless a write is in progress.
-  void store_released(const Log& log, const ClockBound& clock_bound);
+  [[nodiscard]] MuteState get_mute() const { return file_.get_hard_state().mute; }
+  void set_mute(MuteState mute);
+  /// Starts storing the hard state and the released part of `log`, unless a write is in progress.
+  /// `log` is null while it has incomplete entries; the file then stays a valid lower bound.
+  void store_released(const Log* log, const ClockBound& clock_bound);
 
  private:
   Disk& disk_;

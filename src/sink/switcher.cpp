@@ -41,6 +41,21 @@ bool Switcher::receive_record(const Origin& origin, const FrameRecord& record,
   return false;
 }
 
+bool Switcher::execute_command(SinkVerb verb, NodeId player) {
+  auto& status = statuses_.at(context_.rig.get_surface(player).value);
+  if (verb == SinkVerb::kTakeOver) {
+    if (status.standby != player && status.on_air != player) return false;
+    requested_players_.erase(context_.rig.get_partner(player));
+    requested_players_.insert(player);
+  }
+  if (verb == SinkVerb::kDrain) {
+    status.drained = player;
+  } else if (status.drained == player) {
+    status.drained.reset();
+  }
+  return true;
+}
+
 bool Switcher::has_valid_epoch(const JudgedRecord& received) const {
   const auto& fence = fences_[context_.rig.get_surface(received.player).value];
   return received.record.epoch ==
@@ -101,6 +116,7 @@ std::vector<JudgedRecord> Switcher::close_tick(ShowFrame tick, const CueHistory&
     select_record(surface, tick, std::ranges::equal_range(records, surface, {}, get_surface));
     update_darkness(surface, late);
   }
+  requested_players_.clear();
   // A record for the next tick may have arrived before a takeover invalidated its epoch.
   for (const auto& early : received_[tick + 1]) {
     if (statuses_[get_surface(early).value].takeover_frame == tick && !has_valid_epoch(early)) {
@@ -111,15 +127,19 @@ std::vector<JudgedRecord> Switcher::close_tick(ShowFrame tick, const CueHistory&
 }
 
 void Switcher::select_record(SurfaceId surface, ShowFrame tick, std::span<JudgedRecord> records) {
-  // The holder's epoch is below every other valid one, so the lowest epoch wins.
+  auto& status = statuses_[surface.value];
+  // The holder's epoch is below every other valid one, so it wins unless an operator intervenes.
+  const auto get_rank = [&](const JudgedRecord& judged) {
+    return std::tuple(status.drained == judged.player, !requested_players_.contains(judged.player),
+                      judged.record.epoch);
+  };
   JudgedRecord* selected = nullptr;
   for (auto& candidate : records) {
     if (candidate.verdict == Verdict::kStandby &&
-        (selected == nullptr || candidate.record.epoch < selected->record.epoch)) {
+        (selected == nullptr || get_rank(candidate) < get_rank(*selected))) {
       selected = &candidate;
     }
   }
-  auto& status = statuses_[surface.value];
   status.on_air = status.standby = std::nullopt;
   status.content_differs = false;
   if (selected == nullptr) return;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -24,6 +25,9 @@ class Switcher {
   /// `open_tick` is the first tick that had not started when the record arrived. Returns whether
   /// the record is on time and has a valid epoch.
   bool receive_record(const Origin& origin, const FrameRecord& record, ShowFrame open_tick);
+
+  /// Executes kTakeOver, kDrain or kUndrain. Returns false if `player` could not take over.
+  bool execute_command(SinkVerb verb, NodeId player);
 
   /// The players with a good record for `tick` so far, indexed by NodeId.
   [[nodiscard]] std::vector<bool> find_delivered(ShowFrame tick, const CueHistory& expected) const;
@@ -62,6 +66,8 @@ class Switcher {
   std::vector<SurfaceStatus> statuses_;
   std::vector<std::int64_t> blank_counts_;
   SurfaceSet dark_surfaces_;
+  /// The players that go on air on the next tick, if they have a good record.
+  std::set<NodeId> requested_players_;
 };
 
 }  // namespace cuelock

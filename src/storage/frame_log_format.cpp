@@ -9,7 +9,8 @@ namespace cuelock {
 namespace {
 
 constexpr std::string_view kFileMagic = "CUEFRAME";
-constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kFormatVersion = 2;
+constexpr std::uint32_t kVersionWithoutMute = 1;
 constexpr std::string_view kBlockMagic = "TICK";
 constexpr std::size_t kBlockHeaderBytes = kBlockMagic.size() + sizeof(std::uint32_t);
 constexpr std::size_t kBlockOverheadBytes = kBlockHeaderBytes + sizeof(std::uint64_t);
@@ -140,7 +141,8 @@ Fields decode_record(ByteCursor& cursor, const Fields& previous_record, ShowFram
 }
 
 /// Returns nothing if `payload` is malformed or does not follow the last block of `context`.
-std::optional<RecordedTick> decode_payload(std::string_view payload, FrameLogContext& context) {
+std::optional<RecordedTick> decode_payload(std::string_view payload, std::uint32_t version,
+                                           FrameLogContext& context) {
   ByteCursor cursor{payload};
   const std::uint64_t block_number = cursor.read_varint();
   if (block_number == 0) context = {};
@@ -152,6 +154,7 @@ std::optional<RecordedTick> decode_payload(std::string_view payload, FrameLogCon
   tick.presented_at = LocalTime(Duration(cursor.read_varint()));
   tick.lateness = Duration(cursor.read_varint());
   tick.release_index = LogIndex(cursor.read_varint());
+  tick.muted = version != kVersionWithoutMute && cursor.read_varint() != 0;
   tick.records.reserve(context.players.size());
   for (Fields fields{}; !cursor.bytes.empty() && !cursor.exhausted;) {
     fields = decode_record(cursor, fields, tick.tick, context);
@@ -187,6 +190,7 @@ void encode_tick(const RecordedTick& recorded, FrameLogContext& context, std::st
   append_varint(payload, tick.presented_at.time_since_epoch().count());
   append_varint(payload, tick.lateness.count());
   append_varint(payload, tick.release_index.value);
+  append_varint(payload, tick.muted ? 1 : 0);
   Fields previous_record{};
   for (const JudgedRecord& judged : tick.records) {
     const Fields fields = to_fields(judged);
@@ -209,7 +213,7 @@ Result<std::optional<RecordedTick>> FrameLogDecoder::read_tick() {
     if (!header) return tl::unexpected(header.error());
   }
   if (const auto payload = peek_payload()) {
-    if (auto recorded = decode_payload(*payload, context_)) {
+    if (auto recorded = decode_payload(*payload, version_, context_)) {
       offset_ += payload->size() + kBlockOverheadBytes;
       return recorded;
     }
@@ -221,11 +225,13 @@ Result<> FrameLogDecoder::read_header() {
   const std::string expected = make_frame_log_header();
   const auto header = peek_bytes(expected.size());
   offset_ = header.size();
+  version_ = kFormatVersion;
   if (expected.starts_with(header)) return {};
   if (!header.starts_with(kFileMagic)) return make_error("the file is not a frame log");
-  return make_error("the format version is {}; this program reads version {}",
-                    ByteCursor{header.substr(kFileMagic.size())}.read_fixed<std::uint32_t>(),
-                    kFormatVersion);
+  version_ = ByteCursor{header.substr(kFileMagic.size())}.read_fixed<std::uint32_t>();
+  if (version_ == kVersionWithoutMute) return {};
+  return make_error("the format version is {}; this program reads versions {} to {}", version_,
+                    kVersionWithoutMute, kFormatVersion);
 }
 
 /// The next `byte_count` bytes, or fewer at the end of the input. Valid until the next call.

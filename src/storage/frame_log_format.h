@@ -60,6 +60,7 @@ class FrameLogDecoder {
   std::uint64_t buffer_offset_ = 0;
   std::uint64_t offset_ = 0;
   bool finished_ = false;
+  std::uint32_t version_ = 0;
   FrameLogContext context_;
 };
 

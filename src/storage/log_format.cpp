@@ -4,12 +4,15 @@
 
 #include "base/hash.h"
 #include "wire/message_codec.h"
+#include "wire/operation_codec.h"
 
 namespace cuelock {
 namespace {
 
 constexpr std::array<char, 4> kMagic{'C', 'U', 'E', 'L'};
-constexpr std::uint32_t kFormatVersion = 2;
+constexpr std::uint32_t kFormatVersion = 3;
+/// Each later version has only added fields and operations.
+constexpr std::uint32_t kOldestFormatVersion = 2;
 
 /// The chain continues at the start of the next segment.
 constexpr std::uint64_t kSealingFlag = 1;
@@ -95,9 +98,11 @@ Result<> replay_segment(const Segment& segment, StoredLog& stored,
   while (stored.tail != stop_at && stored.tail.get_address().segment == segment.number) {
     const auto address = stored.tail.get_address();
     const auto header = read_valid_header(bytes, address.offset);
-    if (header && header->format_version != kFormatVersion) {
-      return make_error("log segment {} has format version {}; this program reads version {}",
-                        segment.number, header->format_version, kFormatVersion);
+    if (header && (header->format_version < kOldestFormatVersion ||
+                   header->format_version > kFormatVersion)) {
+      return make_error(
+          "log segment {} has format version {}; this program reads versions {} to {}",
+          segment.number, header->format_version, kOldestFormatVersion, kFormatVersion);
     }
     const auto record = header ? decode_body(bytes, address.offset, *header) : std::nullopt;
     if (!header || !record || header->previous_hash != stored.tail.hash ||
@@ -191,9 +196,15 @@ std::optional<std::string> compact_segment(std::string_view bytes) {
   return encode_record(header, encode_log_record(*merged));
 }
 
-std::string make_initial_log_file() {
+std::string make_initial_log_file(const Show& show) {
+  LogRecord record{.hard_state = {.complete = true}};
+  // Every voter starts with these entries, so they need no term.
+  if (!show.lists.empty()) {
+    for (auto& request : split_show(show, "initial-show", "init"))
+      record.slice.entries.push_back(encode_entry(Term(), StampedRequest{std::move(request)}));
+  }
   LogFileTail tail;
-  return encode_log_blocks({.hard_state = {.complete = true}}, tail);
+  return encode_log_blocks(record, tail);
 }
 
 }  // namespace cuelock

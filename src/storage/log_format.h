@@ -63,7 +63,8 @@ struct StoredLog {
 /// segment `bytes`. Returns nothing if the segment is unsealed, damaged or already compacted.
 [[nodiscard]] std::optional<std::string> compact_segment(std::string_view bytes);
 
-/// Segment 0 of a voter in a new cluster. A missing file never means a new cluster.
-[[nodiscard]] std::string make_initial_log_file();
+/// Segment 0 of a voter in a new cluster, with `show` loaded if it has a list. A missing file never
+/// means a new cluster.
+[[nodiscard]] std::string make_initial_log_file(const Show& show = {});
 
 }  // namespace cuelock

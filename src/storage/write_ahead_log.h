@@ -57,8 +57,7 @@ class WriteAheadLog {
   HardState hard_state_;
   Checkpoint durable_;
   /// An unmarked record may be only in a cache or, if discarded, still on the disk. Nothing counts
-  /// as
-  /// durable until a write has settled that.
+  /// as durable until a write has settled that.
   std::optional<Checkpoint> before_first_sync_;
   std::optional<Checkpoint> in_progress_;
   LocalTime write_start_;

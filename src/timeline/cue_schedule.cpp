@@ -2,49 +2,42 @@
 
 #include <algorithm>
 
-#include "base/hash.h"
+#include "timeline/playback.h"
+#include "wire/projection.h"
 
 namespace cuelock {
 namespace {
 
-void execute_cue(PlaybackState& state, const ScheduledCue& cue) {
-  const auto [frame, index] = cue.key;
-  if (cue.media) {
-    state.media = *cue.media;
-    for (auto& layer : state.layers) switch_media(layer, frame, state.media);
-  } else {
-    ++state.history.cue_sequence;
-  }
-  for (const auto& action : cue.actions) {
-    const auto first_layer = (SurfaceId(action.surface) - state.surfaces.first) * kLayerCount;
-    apply_action(state.layers.at(first_layer + action.layer), action, frame, state.media);
-  }
-  state.history.hash = hash_integers(state.history.hash, cue.term.value, index.value, frame.value);
-  state.last_executed = cue.key;
-}
-
 /// `cues` are in execution order.
-std::vector<MediaNeed> preview_cues(PlaybackState state,
-                                    std::span<const ScheduledCue* const> cues) {
+std::vector<MediaNeed> preview_cues(PlaybackState state, std::span<const ScheduledCue* const> cues,
+                                    ShowFrame horizon) {
+  struct Change {
+    ShowFrame frame;
+    MediaNeed need;
+    bool shows_media = false;
+  };
   std::vector<MediaNeed> needs;
-  std::array<MediaNeed, kLayerCount> changes;
-  for (std::size_t cue_index = 0; cue_index < cues.size(); ++cue_index) {
-    const auto& cue = *cues[cue_index];
-    execute_cue(state, cue);
-    const auto record_change = [&](MediaNeed& change) {
-      if (change.first_index == LogIndex()) change.first_index = cue.key.index;
-      change.last_index = cue.key.index;
-    };
-    if (cue.media) std::ranges::for_each(changes, record_change);
-    for (const auto& action : cue.actions) record_change(changes.at(action.layer));
-    if (cue_index + 1 < cues.size() && cues[cue_index + 1]->key.frame == cue.key.frame) continue;
-
-    for (std::size_t index = 0; index < kLayerCount; ++index) {
-      auto need = std::exchange(changes[index], {});
-      if (state.layers[index].empty() || need.first_index == LogIndex()) continue;
-      need.position = get_position(state.layers[index], cue.key.frame, state.media.version);
-      needs.push_back(need);
+  std::array<Change, kLayerCount> changes;
+  const auto record_changes = [&](CueKey key, LayerMask changed_layers) {
+    for (auto bits = changed_layers.to_ulong(); bits != 0; bits &= bits - 1) {
+      const auto& layer = state.layers[std::countr_zero(bits)];
+      auto& [frame, need, shows_media] = changes.at(std::countr_zero(bits));
+      if (std::exchange(frame, key.frame) != key.frame) {
+        if (shows_media) needs.push_back(need);
+        need = {key.index, key.index};
+      }
+      shows_media = !layer.empty();
+      need.last_index = std::max(need.last_index, key.index);
+      if (shows_media) need.position = get_position(layer, frame, state.media->version);
     }
+  };
+  for (const auto* cue : cues) {
+    execute_steps_before(state, cue->key, record_changes);
+    record_changes(cue->key, execute_cue(state, *cue));
+  }
+  execute_steps_before(state, {horizon + 1}, record_changes);
+  for (const auto& change : changes) {
+    if (change.shows_media) needs.push_back(change.need);
   }
   return needs;
 }
@@ -55,10 +48,13 @@ CueSchedule::CueSchedule(Snapshot snapshot) : state_(std::move(snapshot.state)) 
   for (auto& cue : snapshot.scheduled_cues) scheduled_[cue.key.frame].push_back(std::move(cue));
 }
 
-bool CueSchedule::add_request(TimedRequest request) {
-  const auto key = request.cancel_target.value_or(request.key);
+bool CueSchedule::add_request(ScheduledCue request) {
+  const bool is_cancel =
+      request.stamped && std::holds_alternative<Cancel>(request.stamped->request.command);
+  const auto key = is_cancel ? CueKey{request.stamped->target_frame, request.stamped->target_index}
+                             : request.key;
   auto& cues = scheduled_[key.frame];
-  if (request.cancel_target) {
+  if (is_cancel) {
     std::erase_if(cues, [&](const ScheduledCue& cue) { return cue.key == key; });
   } else {
     cues.push_back(std::move(request));
@@ -67,11 +63,26 @@ bool CueSchedule::add_request(TimedRequest request) {
 }
 
 bool CueSchedule::advance_to(ShowFrame frame) {
+  const auto ignore_changes = [](CueKey /*key*/, LayerMask /*changed_layers*/) {};
+  const auto previous_panic_index = state_.panic_index;
   while (!scheduled_.empty() && scheduled_.begin()->first <= frame) {
-    for (const auto& cue : scheduled_.begin()->second) execute_cue(state_, cue);
+    for (const auto& cue : scheduled_.begin()->second) {
+      execute_steps_before(state_, cue.key, ignore_changes);
+      execute_cue(state_, cue);
+    }
     scheduled_.erase(scheduled_.begin());
   }
+  execute_steps_before(state_, {frame + 1}, ignore_changes);
+  if (state_.panic_index != previous_panic_index) discard_before_panic();
   return state_.last_executed.frame <= frame;
+}
+
+void CueSchedule::discard_before_panic() {
+  for (auto& [frame, cues] : scheduled_) {
+    std::erase_if(cues,
+                  [&](const ScheduledCue& cue) { return cue.key.index < state_.panic_index; });
+  }
+  std::erase_if(scheduled_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 std::vector<MediaNeed> CueSchedule::list_media_needs(std::span<const TimedRequest> unreleased,
@@ -79,7 +90,7 @@ std::vector<MediaNeed> CueSchedule::list_media_needs(std::span<const TimedReques
   std::vector<const ScheduledCue*> upcoming;
   const auto collect_cue = [&](const ScheduledCue& cue) {
     // A cue that sorts before an executed one has missed its frame and will be rescheduled.
-    if ((cue.media || !cue.actions.empty()) && cue.key > state_.last_executed &&
+    if ((cue.stamped || cue.projected_actions.size() > 0) && cue.key > state_.last_executed &&
         cue.key.frame <= horizon) {
       upcoming.push_back(&cue);
     }
@@ -89,26 +100,33 @@ std::vector<MediaNeed> CueSchedule::list_media_needs(std::span<const TimedReques
     std::ranges::for_each(cues, collect_cue);
   }
   std::ranges::for_each(unreleased, collect_cue);
-  if (upcoming.empty()) return {};
+  const auto step = find_next_step(state_);
+  if (upcoming.empty() && (!step || step->key.frame > horizon)) return {};
   std::ranges::sort(upcoming, {}, &ScheduledCue::key);
-  return preview_cues(state_, upcoming);
+  return preview_cues(state_, upcoming, horizon);
 }
 
 Snapshot CueSchedule::make_snapshot(LogPosition position, SurfaceRange surfaces) const {
-  Snapshot snapshot{position, {surfaces, {}, state_.media, state_.last_executed, state_.history}};
+  Snapshot snapshot{position,
+                    {surfaces,
+                     {},
+                     state_.media,
+                     state_.last_executed,
+                     state_.history,
+                     state_.sequences,
+                     state_.panic_index}};
   if (surfaces.count > 0) {
-    const auto layers = std::span(state_.layers)
-                            .subspan((surfaces.first - state_.surfaces.first) * kLayerCount,
-                                     surfaces.count * kLayerCount);
+    const auto layers =
+        std::span(state_.layers)
+            .subspan((surfaces.first - state_.surfaces.first) * kLayerCount, kLayerCount);
     snapshot.state.layers.assign(layers.begin(), layers.end());
   }
   for (const auto& [frame, cues] : scheduled_) {
     for (const auto& cue : cues) {
-      auto& copy =
-          snapshot.scheduled_cues.emplace_back(ScheduledCue{cue.key, cue.term, {}, cue.media});
-      std::ranges::copy_if(
-          cue.actions, std::back_inserter(copy.actions),
-          [&](const LayerAction& action) { return surfaces.contains(SurfaceId(action.surface)); });
+      auto& copy = snapshot.scheduled_cues.emplace_back(cue);
+      if (const auto* plain = cue.stamped ? cue.stamped->get_plain_cue() : nullptr) {
+        copy = {cue.key, cue.term, SharedBytes(project_actions(plain->actions, surfaces.first))};
+      }
     }
   }
   return snapshot;

@@ -21,17 +21,19 @@ class CueSchedule {
   explicit CueSchedule(Snapshot snapshot);
 
   /// These two return false if they would have to undo an executed cue.
-  [[nodiscard]] bool add_request(TimedRequest request);
+  [[nodiscard]] bool add_request(ScheduledCue request);
   [[nodiscard]] bool advance_to(ShowFrame frame);
 
   [[nodiscard]] const PlaybackState& get_state() const { return state_; }
   /// What the scheduled cues and `unreleased` need, up to `horizon`. Requires one surface.
   [[nodiscard]] std::vector<MediaNeed> list_media_needs(std::span<const TimedRequest> unreleased,
                                                         ShowFrame horizon) const;
-  /// The part of this schedule that concerns `surfaces`, which must be among its own.
+  /// The part of this schedule that concerns `surfaces`, which is at most one of its own.
   [[nodiscard]] Snapshot make_snapshot(LogPosition position, SurfaceRange surfaces) const;
 
  private:
+  void discard_before_panic();
+
   PlaybackState state_;
   /// The cues of each frame are in log order.
   std::map<ShowFrame, std::vector<ScheduledCue>> scheduled_;

@@ -8,24 +8,42 @@ void move_anchor(Layer& layer, ShowFrame frame) {
   layer.anchor_frame = frame;
 }
 
+std::int32_t get_fade_opacity(const Layer& layer, ShowFrame frame) {
+  // A restored fade can start after the frame of its anchor, if a voter's clock was ahead.
+  const auto elapsed_frames =
+      std::max<std::int64_t>(layer.fade_suspended ? 0 : frame - layer.fade_start_frame, 0);
+  if (elapsed_frames >= layer.fade_duration_frames) return layer.end_opacity;
+  const auto change =
+      (layer.end_opacity - layer.start_opacity) * elapsed_frames / layer.fade_duration_frames;
+  return layer.start_opacity + static_cast<std::int32_t>(change);
+}
+
+void start_fade(Layer& layer, ShowFrame frame, std::int64_t opacity, std::int64_t duration_frames) {
+  layer.start_opacity = get_fade_opacity(layer, frame);
+  layer.end_opacity = static_cast<std::int32_t>(opacity);
+  layer.fade_start_frame = frame;
+  layer.fade_duration_frames = static_cast<std::int32_t>(duration_frames);
+  layer.fade_suspended = false;
+}
+
 }  // namespace
 
-void apply_action(Layer& layer, const LayerAction& action, ShowFrame frame,
-                  const MediaSwitch& media) {
-  if (layer.empty() && action.type != ActionType::kPlay) return;
+void apply_action(Layer& layer, const Action& action, ShowFrame frame, const MediaSwitch& media) {
+  if (layer.empty() && action.type != ActionType::kPlay && action.type != ActionType::kLevel)
+    return;
   switch (action.type) {
     case ActionType::kPlay:
-      if (const auto frame_count = media.get_frame_count(AssetId(action.asset)); frame_count > 0) {
-        layer = {.asset = AssetId(action.asset),
-                 .frame_count = frame_count,
-                 .loop = action.loop,
-                 .anchor_frame = frame,
-                 .anchor_position = action.position_frames,
-                 .end_opacity = kFullOpacity};
+      if (const auto frame_count = media.get_frame_count(action.asset); frame_count > 0) {
+        replace_content(layer, {.asset = action.asset,
+                                .frame_count = frame_count,
+                                .loop = action.loop,
+                                .anchor_frame = frame,
+                                .anchor_position = action.position_frames,
+                                .end_opacity = kFullOpacity});
       }
       break;
     case ActionType::kStop:
-      layer = {};
+      replace_content(layer, {});
       break;
     case ActionType::kPause:
     case ActionType::kResume:
@@ -37,10 +55,10 @@ void apply_action(Layer& layer, const LayerAction& action, ShowFrame frame,
       layer.anchor_position = action.position_frames;
       break;
     case ActionType::kFade:
-      layer.start_opacity = get_opacity(layer, frame);
-      layer.end_opacity = action.opacity;
-      layer.fade_start_frame = frame;
-      layer.fade_duration_frames = action.duration_frames;
+      start_fade(layer, frame, action.opacity, action.duration_frames);
+      break;
+    case ActionType::kLevel:
+      layer.attenuation = static_cast<std::int32_t>(kFullOpacity - action.opacity);
       break;
   }
 }
@@ -49,22 +67,49 @@ void switch_media(Layer& layer, ShowFrame frame, const MediaSwitch& media) {
   if (layer.empty()) return;
   move_anchor(layer, frame);
   layer.frame_count = media.get_frame_count(layer.asset);
-  if (layer.empty()) layer = {};
+  if (layer.empty()) replace_content(layer, {});
+}
+
+void replace_content(Layer& layer, const Layer& content, ShowFrame origin) {
+  const auto attenuation = layer.attenuation;
+  layer = content;
+  layer.attenuation = attenuation;
+  layer.anchor_frame = origin + content.anchor_frame.value;
+  layer.fade_start_frame = origin + content.fade_start_frame.value;
+}
+
+void suspend_layer(Layer& layer, ShowFrame frame) {
+  if (layer.empty()) return;
+  move_anchor(layer, frame);
+  layer.suspended = true;
+  if (layer.fade_suspended) return;
+  const auto remaining_frames = layer.fade_duration_frames - (frame - layer.fade_start_frame);
+  start_fade(layer, frame, layer.end_opacity,
+             std::clamp<std::int64_t>(remaining_frames, 0, layer.fade_duration_frames));
+  layer.fade_suspended = true;
+}
+
+void resume_layer(Layer& layer, ShowFrame frame) {
+  if (std::exchange(layer.suspended, false)) layer.anchor_frame = frame;
+  if (std::exchange(layer.fade_suspended, false)) layer.fade_start_frame = frame;
 }
 
 MediaPosition get_position(const Layer& layer, ShowFrame frame, MediaVersion version) {
-  const auto position = layer.anchor_position + (layer.paused ? 0 : frame - layer.anchor_frame);
+  const auto elapsed_frames = layer.paused || layer.suspended ? 0 : frame - layer.anchor_frame;
+  const auto position = layer.anchor_position + std::max<std::int64_t>(elapsed_frames, 0);
   return {layer.asset,
           layer.loop ? position % layer.frame_count : std::min(position, layer.frame_count - 1),
           version};
 }
 
 std::int32_t get_opacity(const Layer& layer, ShowFrame frame) {
-  const auto elapsed_frames = frame - layer.fade_start_frame;
-  if (elapsed_frames >= layer.fade_duration_frames) return layer.end_opacity;
-  const auto change =
-      (layer.end_opacity - layer.start_opacity) * elapsed_frames / layer.fade_duration_frames;
-  return layer.start_opacity + static_cast<std::int32_t>(change);
+  return static_cast<std::int32_t>(get_fade_opacity(layer, frame) *
+                                   (kFullOpacity - layer.attenuation) / kFullOpacity);
+}
+
+std::optional<ShowFrame> get_end_frame(const Layer& layer) {
+  if (layer.empty() || layer.paused || layer.suspended) return std::nullopt;
+  return layer.anchor_frame + (layer.frame_count - layer.anchor_position);
 }
 
 }  // namespace cuelock

@@ -7,16 +7,21 @@
 
 namespace cuelock {
 
-/// Cannot fail. Playing an asset that `media` lacks does nothing.
-void apply_action(Layer& layer, const LayerAction& action, ShowFrame frame,
-                  const MediaSwitch& media);
+/// Cannot fail, and ignores `action.surfaces`. Playing an asset that `media` lacks does nothing.
+void apply_action(Layer& layer, const Action& action, ShowFrame frame, const MediaSwitch& media);
 /// Continues from the current position in the new version of the asset, or empties the layer.
 void switch_media(Layer& layer, ShowFrame frame, const MediaSwitch& media);
+/// Replaces everything but the level. The frames of `content` count from `origin`.
+void replace_content(Layer& layer, const Layer& content, ShowFrame origin = {});
+void suspend_layer(Layer& layer, ShowFrame frame);
+void resume_layer(Layer& layer, ShowFrame frame);
 
 /// Requires a layer that is not empty.
 [[nodiscard]] MediaPosition get_position(const Layer& layer, ShowFrame frame,
                                          MediaVersion version = {});
-/// 0 for an empty layer.
+/// Includes the level; 0 for an empty layer.
 [[nodiscard]] std::int32_t get_opacity(const Layer& layer, ShowFrame frame);
+/// The first frame after the last of a clip that does not loop; unset while it stands still.
+[[nodiscard]] std::optional<ShowFrame> get_end_frame(const Layer& layer);
 
 }  // namespace cuelock

@@ -9,28 +9,33 @@
 
 namespace cuelock {
 
-/// What one node keeps of a timed request. Every player builds hundreds per burst, with cold
-/// caches, so it usually owns no allocation.
 struct TimedRequest : ScheduledCue {
-  /// Keeps only the actions on `surfaces`.
-  TimedRequest(LogPosition position, const StampedRequest& stamped, SurfaceRange surfaces);
-  /// A cue with no action on this node's surfaces.
-  TimedRequest(LogPosition position, ShowFrame frame)
-      : ScheduledCue{{frame, position.index}, position.term}, stamp_index(position.index) {}
-
   /// The entry that fixed `key.frame`: the request's own, or the last Reschedule that covered it.
   LogIndex stamp_index;
-  SurfaceSet required_surfaces;
-  std::optional<CueKey> cancel_target;
+
+  /// Empty for a projected cue.
+  [[nodiscard]] SurfaceSet get_required_surfaces() const {
+    return stamped ? stamped->get_required_surfaces() : SurfaceSet();
+  }
+};
+
+[[nodiscard]] TimedRequest make_timed_request(LogPosition position, StampedRequest stamped);
+
+/// A Reschedule or an Outcome, and the index that it declares released.
+struct Declaration {
+  LogIndex index;
+  LogIndex release_index;
+  /// Set for an Outcome.
+  std::optional<ShowFrame> settled_frame;
+
+  [[nodiscard]] bool is_reschedule() const { return !settled_frame; }
 };
 
 /// The timed requests whose frames are not known to be final, in log order.
 class RequestQueue {
  public:
-  explicit RequestQueue(SurfaceRange surfaces);
-
-  /// Adds a request or applies a Reschedule. Returns the operation unless it is a request.
-  std::optional<Operation> read_entry(const Log& log, LogIndex index);
+  /// Adds a request or applies a Reschedule.
+  std::optional<Declaration> read_entry(const Log& log, LogIndex index);
   /// Removes the requests up to `last`, and passes each to `consume`.
   void pop_requests(LogIndex last, const auto& consume) {
     auto request = requests_.begin();
@@ -45,9 +50,6 @@ class RequestQueue {
  private:
   void apply_reschedule(const Reschedule& reschedule, LogIndex index);
 
-  SurfaceRange surfaces_;
-  /// Cues whose summary has none of these bits are not decoded.
-  std::uint64_t decode_mask_;
   std::vector<TimedRequest> requests_;
 };
 

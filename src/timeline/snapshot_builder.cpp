@@ -8,7 +8,7 @@ namespace {
 Snapshot make_empty_snapshot(const Rig& rig, NodeId node) {
   const auto surfaces = get_surface_range(rig, node);
   return {.state = {surfaces, std::vector<Layer>(surfaces.count * kLayerCount),
-                    get_initial_media(rig)}};
+                    std::make_shared<MediaSwitch>(get_initial_media(rig))}};
 }
 
 }  // namespace
@@ -19,10 +19,7 @@ SurfaceRange get_surface_range(const Rig& rig, NodeId node) {
 }
 
 SnapshotBuilder::SnapshotBuilder(NodeContext& context, const Log& log)
-    : context_(context),
-      log_(log),
-      schedule_(make_empty_snapshot(context.rig, context.id)),
-      unsettled_(schedule_.get_state().surfaces) {}
+    : context_(context), log_(log), schedule_(make_empty_snapshot(context.rig, context.id)) {}
 
 void SnapshotBuilder::install_snapshot(std::optional<Snapshot> snapshot) {
   if (!snapshot) snapshot = make_empty_snapshot(context_.rig, context_.id);
@@ -35,14 +32,13 @@ bool SnapshotBuilder::fold_batch(LogIndex release_index) {
   const auto last = read_position_.index + context_.rig.snapshot_interval;
   if (last > release_index) return false;
   for (auto index = read_position_.index + 1; index <= last; ++index) {
-    const auto operation = unsettled_.read_entry(log_, index);
-    const auto* outcome = operation ? std::get_if<Outcome>(&*operation) : nullptr;
-    if (outcome == nullptr || outcome->last_index <= position_.index) continue;
-    unsettled_.pop_requests(outcome->last_index, [&](TimedRequest request) {
+    const auto outcome = unsettled_.read_entry(log_, index);
+    if (!outcome || !outcome->settled_frame || outcome->release_index <= position_.index) continue;
+    unsettled_.pop_requests(outcome->release_index, [&](ScheduledCue request) {
       CUELOCK_INVARIANT(schedule_.add_request(std::move(request)));
     });
-    std::ignore = schedule_.advance_to(outcome->settled_frame);
-    position_ = log_.get_position(outcome->last_index);
+    std::ignore = schedule_.advance_to(*outcome->settled_frame);
+    position_ = log_.get_position(outcome->release_index);
   }
   read_position_ = log_.get_position(last);
   return true;

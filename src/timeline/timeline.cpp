@@ -8,8 +8,7 @@ Timeline::Timeline(NodeContext& context, const Log& log, const SnapshotBuilder& 
       log_(log),
       snapshots_(snapshots),
       observer_(std::move(observer)),
-      schedule_(snapshots.get_schedule()),
-      unreleased_(schedule_.get_state().surfaces) {}
+      schedule_(snapshots.get_schedule()) {}
 
 void Timeline::follow_log(LogIndex release_index) {
   if (release_index < release_index_ || !log_.contains(final_position_) ||
@@ -40,12 +39,13 @@ void Timeline::read_log(LogIndex release_index) {
   finalize_requests(release_index);
   for (; !declarations_.empty() && declarations_.front().index <= release_index;
        declarations_.pop_front()) {
-    if (!declarations_.front().is_reschedule) decided_index_ = declarations_.front().release_index;
+    if (!declarations_.front().is_reschedule())
+      decided_index_ = declarations_.front().release_index;
   }
   // A release between a Reschedule and its `release_index` is one that the sink lost in a power
   // failure. The next release shows whether that Reschedule stands.
   for (const auto& declaration : declarations_) {
-    if (declaration.is_reschedule && declaration.release_index < release_index) {
+    if (declaration.is_reschedule() && declaration.release_index < release_index) {
       request_rebuild(release_index + 1);
     }
   }
@@ -55,21 +55,15 @@ void Timeline::read_log(LogIndex release_index) {
 void Timeline::read_entries(LogIndex last) {
   while (read_position_.index < last) {
     read_position_ = log_.get_position(read_position_.index + 1);
-    const auto index = read_position_.index;
-    const auto operation = unreleased_.read_entry(log_, index);
-    if (!operation) continue;
-    if (const auto* reschedule = std::get_if<Reschedule>(&*operation)) {
-      // The snapshot already has the effect of this entry on its own requests.
-      if (std::max(reschedule->release_index, snapshots_.get_position().index) <
-          final_position_.index)
-        request_rebuild(index);
-      finalize_requests(reschedule->release_index);
-
-      declarations_.push_back({index, reschedule->release_index, true});
-    } else if (const auto* outcome = std::get_if<Outcome>(&*operation)) {
-      finalize_requests(outcome->last_index);
-      declarations_.push_back({index, outcome->last_index, false});
-    }
+    const auto declaration = unreleased_.read_entry(log_, read_position_.index);
+    if (!declaration) continue;
+    // The snapshot already has the effect of a Reschedule on its own requests.
+    if (declaration->is_reschedule() &&
+        std::max(declaration->release_index, snapshots_.get_position().index) <
+            final_position_.index)
+      request_rebuild(declaration->index);
+    finalize_requests(declaration->release_index);
+    declarations_.push_back(*declaration);
   }
 }
 

@@ -26,6 +26,8 @@ class Timeline {
   /// Executes the released cues up to `frame`. The state is of a later frame only if the show clock
   /// has gone back past the snapshot.
   const PlaybackState& advance_to(ShowFrame frame);
+  /// Starts again from the snapshot as soon as the release reaches `release_index`.
+  void request_rebuild(LogIndex release_index);
 
   [[nodiscard]] const PlaybackState& get_state() const { return schedule_.get_state(); }
   [[nodiscard]] std::span<const TimedRequest> get_unreleased() const {
@@ -38,18 +40,11 @@ class Timeline {
   }
 
  private:
-  /// An unreleased Reschedule or Outcome, and the index that it declares released.
-  struct Declaration {
-    LogIndex index;
-    LogIndex release_index;
-    bool is_reschedule = false;
-  };
-
   void read_log(LogIndex release_index);
   void read_entries(LogIndex last);
 
   void finalize_requests(LogIndex last);
-  void request_rebuild(LogIndex release_index);
+
   void rebuild_state(LogIndex release_index);
 
   NodeContext& context_;
@@ -59,7 +54,7 @@ class Timeline {
 
   CueSchedule schedule_;
   RequestQueue unreleased_;
-  std::deque<Declaration> declarations_;
+  std::deque<Declaration> declarations_;  ///< The unreleased ones.
   LogPosition read_position_;
   /// Requests up to here are in `schedule_`. A declaration can take it past `release_index_`.
   LogPosition final_position_;

@@ -110,6 +110,8 @@ void ReferenceTimeline::execute_action(const Action& action, ShowFrame frame,
     case ActionType::kResume:
       layer->running = action.type == ActionType::kResume;
       break;
+    case ActionType::kLevel:
+      break;
     case ActionType::kFade:
       layer->fade_from = layer->get_opacity(frame);
       layer->fade_to = action.opacity;

@@ -3,8 +3,6 @@
 namespace cuelock {
 namespace {
 
-/// Leaves time to deliver the reply within the documented 2 s.
-constexpr Duration kRequestTimeout = 1900ms;
 /// Requests wait this long for an election to end before they are refused.
 constexpr Duration kUnavailabilityGrace = 300ms;
 constexpr Duration kForwardInterval = 5ms;
@@ -17,14 +15,9 @@ Reply make_refusal(RefusalReason reason) {
 
 std::size_t estimate_encoded_size(const Request& request) {
   constexpr std::size_t kRequestOverheadBytes = 32;
-  constexpr std::size_t kActionOverheadBytes = 18;
-  auto size = kRequestOverheadBytes + request.request_id.size() + request.console.size();
+  const auto size = kRequestOverheadBytes + request.request_id.size() + request.console.size();
   const auto* cue = std::get_if<Cue>(&request.command);
-  if (cue == nullptr) return size + kMaxIdentifierBytes;
-  for (const auto& action : cue->actions) {
-    size += kActionOverheadBytes + action.surfaces.get_bitmap().size();
-  }
-  return size;
+  return size + (cue != nullptr ? estimate_encoded_size(cue->actions) : kMaxIdentifierBytes);
 }
 
 }  // namespace
@@ -32,7 +25,7 @@ std::size_t estimate_encoded_size(const Request& request) {
 void Gateway::submit_request(AttemptId attempt, Request request, LocalTime arrival,
                              std::optional<ShowFrame> received_frame) {
   if (attempts_.size() >= kMaxAttemptCount) {
-    replies_.push_back({attempt, make_refusal(RefusalReason::kOverloaded)});
+    answer_attempt(attempt, request, make_refusal(RefusalReason::kOverloaded));
     return;
   }
   const auto fingerprint = compute_fingerprint(request);
@@ -56,7 +49,7 @@ std::vector<ReceivedRequest> Gateway::poll(const View& view) {
     if (leader_changed) attempt.next_forward_time = kDistantPast;
     auto reply = advance_attempt(attempt, forwarded);
     if (!reply) return false;
-    replies_.push_back({attempt.id, *std::move(reply)});
+    answer_attempt(attempt.id, attempt.received.request, *std::move(reply));
     return true;
   });
   next_scan_time_ = attempts_.empty() ? kDistantFuture : context_.now + kForwardInterval;
@@ -67,7 +60,13 @@ std::vector<ReceivedRequest> Gateway::poll(const View& view) {
 std::optional<Reply> Gateway::advance_attempt(Attempt& attempt,
                                               std::vector<ReceivedRequest>& forwarded) {
   if (view_.unavailability == RefusalReason::kRecovering) return make_refusal(view_.unavailability);
-  const auto* record = ledger_.find_request(attempt.received.request.request_id);
+  auto& [request, received_frame, received_scope] = attempt.received;
+  const auto scope = ledger_.get_state().request_scope;
+  if (!attempt.scope_fixed) received_scope = scope;
+  attempt.scope_fixed = attempt.scope_fixed || !view_.stale;
+  const auto* record = attempt.scope_fixed && received_scope <= scope
+                           ? ledger_.find_record(request, received_scope)
+                           : nullptr;
   if (record != nullptr) {
     if (auto reply = find_final_reply(attempt, *record)) return reply;
   }
@@ -81,7 +80,7 @@ std::optional<Reply> Gateway::advance_attempt(Attempt& attempt,
     return make_refusal(view_.unavailability);
   }
   if (!attempt.has_received_frame) return make_refusal(RefusalReason::kSinkUnavailable);
-  if (context_.now >= attempt.next_forward_time) {
+  if (attempt.scope_fixed && context_.now >= attempt.next_forward_time) {
     const auto doubling_count = std::min(attempt.forward_count++ / 2, kMaxForwardDoublingCount);
     attempt.next_forward_time = context_.now + kForwardInterval * (1 << doubling_count);
     forwarded.push_back(attempt.received);
@@ -91,11 +90,19 @@ std::optional<Reply> Gateway::advance_attempt(Attempt& attempt,
 
 std::optional<Reply> Gateway::find_final_reply(const Attempt& attempt,
                                                const RequestRecord& record) const {
-  if (record.reply.log_index > view_.commit_index) return std::nullopt;
+  if (record.log_index > view_.commit_index) return std::nullopt;
   if (record.fingerprint != attempt.fingerprint)
     return make_refusal(RefusalReason::kRequestIdReused);
-  if (record.decision_index && *record.decision_index <= view_.commit_index) return record.reply;
+  if (record.decision_index > LogIndex() && record.decision_index <= view_.commit_index)
+    return record.get_reply();
   return std::nullopt;
+}
+
+void Gateway::answer_attempt(AttemptId attempt, const Request& request, Reply reply) {
+  if (reply.log_index == LogIndex() && has_verb(request, fires_cue)) {
+    go_failure_ = {make_decision(request, reply), ledger_.get_state().get_last_go_index()};
+  }
+  replies_.push_back({attempt, std::move(reply)});
 }
 
 void forward_requests(NodeContext& context, NodeId leader, std::vector<ReceivedRequest> requests) {

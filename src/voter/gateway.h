@@ -3,7 +3,7 @@
 #include <list>
 #include <vector>
 
-#include "sequencer/ledger.h"
+#include "voter/show_reporter.h"
 
 namespace cuelock {
 
@@ -19,16 +19,19 @@ class Gateway {
     LogIndex commit_index;
     /// Why requests cannot be forwarded now, or kNone.
     RefusalReason unavailability = RefusalReason::kNone;
+    /// The log may lack a change of performance, after which a known request id is a new request.
+    bool stale = false;
     bool operator==(const View&) const = default;
   };
 
-  Gateway(NodeContext& context, const LedgerState& ledger) : context_(context), ledger_(ledger) {}
+  Gateway(NodeContext& context, const Ledger& ledger) : context_(context), ledger_(ledger) {}
 
   /// `received_frame` is unset if this voter does not have the show time.
   void submit_request(AttemptId attempt, Request request, LocalTime arrival,
                       std::optional<ShowFrame> received_frame);
   /// Answers what it can, and returns the requests to forward to the leader.
   [[nodiscard]] std::vector<ReceivedRequest> poll(const View& view);
+  [[nodiscard]] const std::optional<LocalGoFailure>& get_go_failure() const { return go_failure_; }
   [[nodiscard]] std::vector<AttemptReply> take_replies() { return std::exchange(replies_, {}); }
 
  private:
@@ -40,18 +43,22 @@ class Gateway {
     LocalTime deadline;
     LocalTime next_forward_time = kDistantPast;
     int forward_count = 0;
+    /// `received.received_scope` was taken from a log that was not stale.
+    bool scope_fixed = false;
   };
 
   /// Returns the reply if there is one, and otherwise adds the request to `forwarded` if it is due.
   std::optional<Reply> advance_attempt(Attempt& attempt, std::vector<ReceivedRequest>& forwarded);
   [[nodiscard]] std::optional<Reply> find_final_reply(const Attempt& attempt,
                                                       const RequestRecord& record) const;
+  void answer_attempt(AttemptId attempt, const Request& request, Reply reply);
 
   NodeContext& context_;
-  const LedgerState& ledger_;
+  const Ledger& ledger_;
   View view_;
   std::list<Attempt> attempts_;
   std::vector<AttemptReply> replies_;
+  std::optional<LocalGoFailure> go_failure_;
   LocalTime available_time_ = kDistantPast;
   LocalTime next_scan_time_ = kDistantFuture;
 };

@@ -20,7 +20,7 @@ Voter::Voter(NodeContext& context, Disk& disk)
       raft_(context, store_),
       clock_(context, store_.get_hard_state().clock_bound),
       ledger_(context, log_),
-      gateway_(context, ledger_.get_state()),
+      gateway_(context, ledger_),
       publisher_(context, log_, sink_status_.surfaces),
       snapshots_(context, log_),
       server_(context, log_, snapshots_),
@@ -44,6 +44,9 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
           [&](const FeedUpdate& update) { adopt_released_entries(update); },
           [&](const FetchRequest& request) { server_.serve_fetch(origin.node, request, release_); },
           [&](const MediaReport& report) { media_table_.merge_report(report); },
+          [&](const TimecodeReport& report) { timecode_.receive_report(origin.node, report); },
+          [&](const OutputReport& report) { outputs_ = report; },
+          [&](const SinkCommandReply& reply) { commander_.receive_reply(reply); },
           [&](const ClockProbe& probe) { clock_.answer_probe(origin, probe); },
           [&](const ClockReply& reply) { clock_.receive_reply(origin, reply); },
           [&](const auto&) {
@@ -84,8 +87,7 @@ void Voter::adopt_released_entries(const FeedUpdate& update) {
   if (raft_.get_leader() || !lacks_released_entries()) return;
   const auto previous_last = log_.get_last_position();
   auto slice = update.slice;
-  const auto released_count = update.release.index - slice.previous.index;
-  slice.entries.resize(std::clamp<std::int64_t>(released_count, 0, std::ssize(slice.entries)));
+  slice.truncate_after(update.release.index);
   raft_.adopt_released_slice(slice);
   sink_fetcher_.observe_update(context_.rig.get_sink(), update,
                                log_.get_last_position() != previous_last);
@@ -111,7 +113,11 @@ void Voter::poll() {
                        log_.contains(release_) ? release_.index : LogIndex());
   }
   poll_gateway();
-  if (sequencer_) sequencer_->poll(raft_.get_commit_index(), raft_.get_healthy_voters());
+  commander_.poll();
+  if (sequencer_) {
+    sequencer_->chase_timecode(timecode_);
+    sequencer_->poll(raft_.get_commit_index(), raft_.get_healthy_voters());
+  }
 
   raft_.flush({release_, sequencer_ && sequencer_->is_accepting(), clock_.get_bound()});
   publisher_.publish_entries(raft_.get_healthy_voters(), raft_.is_leader(),
@@ -135,8 +141,15 @@ void Voter::drop_stale_sequencer() {
 }
 
 void Voter::poll_gateway() {
-  auto requests =
-      gateway_.poll({store_.get_term(), raft_.get_commit_index(), get_unavailability()});
+  if (auto request = levels_.take_request())
+    submit_request(LevelCoalescer::kAttempt, *std::move(request), context_.now);
+  auto requests = gateway_.poll({store_.get_term(), raft_.get_commit_index(), get_unavailability(),
+                                 !raft_.get_leader() || !log_.contains(release_)});
+  for (auto& answer : gateway_.take_replies()) {
+    commander_.observe_answer(answer);
+    answer.attempt == LevelCoalescer::kAttempt ? levels_.finish_request()
+                                               : replies_.push_back(std::move(answer));
+  }
   if (sequencer_) {
     for (auto& received : requests) sequencer_->submit_request(std::move(received));
   } else if (const auto leader = raft_.get_leader()) {
@@ -145,7 +158,32 @@ void Voter::poll_gateway() {
 }
 
 void Voter::submit_request(AttemptId attempt, Request request, LocalTime arrival) {
+  if (has_verb(request, is_panic)) commander_.watch_panic(attempt, arrival);
   gateway_.submit_request(attempt, std::move(request), arrival, clock_.get_frame_at(arrival));
+}
+
+std::optional<ShowTime> Voter::get_show_time(LocalTime time) const {
+  const auto* estimate = clock_.get_estimate();
+  return estimate != nullptr ? std::optional(estimate->to_show_time(time)) : std::nullopt;
+}
+
+void Voter::submit_timecode(TimecodeReading reading, LocalTime frame_start) {
+  const auto time = get_show_time(frame_start);
+  if (!time) return;
+  const TimecodeReport report{std::move(reading), *time};
+  timecode_.receive_report(context_.id, report);
+  auto voters = context_.rig.list_nodes(Role::kVoter);
+  std::erase(voters, context_.id);
+  context_.multicast_message(voters, report, Delivery::kDeferred);
+}
+
+std::shared_ptr<const Show> Voter::get_show() const {
+  const auto& loaded = ledger_.get_state().shows.get_loaded();
+  return {loaded, &loaded->get_show()};
+}
+
+std::vector<Decision> Voter::list_decisions(LogIndex after, std::size_t max_count) const {
+  return list_committed_decisions(log_, ledger_, raft_.get_commit_index(), after, max_count);
 }
 
 void Voter::force_recovery() {
@@ -169,19 +207,24 @@ RefusalReason Voter::get_unavailability() const {
 }
 
 ClusterStatus Voter::get_status() const {
-  ClusterStatus status{.presenting = is_sink_reachable() && sink_status_.presenting,
-                       .frame_log_failing = sink_status_.frame_log_failing,
-                       .leader = raft_.get_leader(),
-                       .standing = store_.get_standing(),
-                       .term = store_.get_term(),
-                       .last_index = log_.get_last_index(),
-                       .release_index = release_.index,
-                       .show_frame = clock_.get_frame_at(context_.now),
-                       .out_of_service = ledger_.get_state().out_of_service,
-                       .surfaces = sink_status_.surfaces,
-                       .media_version = ledger_.get_state().get_media().version,
-                       .previous_media_version = ledger_.get_state().get_previous_media_version(),
-                       .players = media_table_.list_players()};
+  ClusterStatus status{
+      .presenting = is_sink_reachable() && sink_status_.presenting,
+      .frame_log_failing = sink_status_.frame_log_failing,
+      .leader = raft_.get_leader(),
+      .standing = store_.get_standing(),
+      .term = store_.get_term(),
+      .last_index = log_.get_last_index(),
+      .release_index = release_.index,
+      .show_frame = clock_.get_frame_at(context_.now),
+      .out_of_service = ledger_.get_state().out_of_service,
+      .surfaces = sink_status_.surfaces,
+      .media_version = ledger_.get_state().get_media().version,
+      .previous_media_version = ledger_.get_state().get_previous_media_version(),
+      .players = media_table_.list_players(),
+      .mute = sink_status_.mute,
+      .release_margin = sink_status_.release_margin,
+      .show = make_show_status(log_, ledger_, timecode_, gateway_.get_go_failure())};
+  if (status.presenting) status.outputs = outputs_.index_by_surface(context_.rig);
   if (status.leader) status.healthy_voters = raft_.get_healthy_voters();
   if (const auto* estimate = clock_.get_estimate())
     status.clock_error = estimate->get_error(context_.now);

@@ -8,6 +8,8 @@
 #include "feed/fetcher.h"
 #include "sequencer/sequencer.h"
 #include "voter/gateway.h"
+#include "voter/level_coalescer.h"
+#include "voter/sink_commander.h"
 
 namespace cuelock {
 
@@ -18,15 +20,31 @@ class Voter final : public Node {
   Voter(NodeContext& context, Disk& disk);
 
   void receive_message(const Origin& origin, const Message& message) override;
+  void observe_unreachable(NodeId node) override { raft_.observe_unreachable(node); }
   void poll() override;
 
   /// `request` must have passed validate_request. Its reply follows within 2 s of `arrival`.
   void submit_request(AttemptId attempt, Request request, LocalTime arrival);
-  [[nodiscard]] std::vector<AttemptReply> take_replies() { return gateway_.take_replies(); }
+  /// Sends a command to the sink, without the log. The reply is kAcknowledged when the sink has
+  /// executed it, and follows within 2 s.
+  void submit_sink_command(AttemptId attempt, SinkVerb verb, NodeId player = {}) {
+    commander_.submit_command(attempt, verb, player);
+  }
+  /// Sets a fader, with no reply. `action` is a kLevel that has passed validate_actions.
+  void submit_level(const Action& action) { levels_.set_level(action); }
+  /// `frame_start` is when `reading.timecode` began, as far as the reader can tell.
+  void submit_timecode(TimecodeReading reading, LocalTime frame_start);
+  [[nodiscard]] std::vector<AttemptReply> take_replies() { return std::exchange(replies_, {}); }
   /// Permits an election by any majority for the next few seconds.
   void force_recovery();
 
   [[nodiscard]] ClusterStatus get_status() const;
+  [[nodiscard]] std::optional<ShowTime> get_show_time(LocalTime time) const;
+  /// The loaded show; see ShowStatus::show.
+  [[nodiscard]] std::shared_ptr<const Show> get_show() const;
+  /// The last `max_count` final answers to requests from any voter, above the Reply::log_index
+  /// `after`, in log order. It ends before the first request that is still undecided.
+  [[nodiscard]] std::vector<Decision> list_decisions(LogIndex after, std::size_t max_count) const;
   [[nodiscard]] const std::map<LogIndex, MediaSwitch>& get_media_switches() const {
     return ledger_.get_state().media_switches;
   }
@@ -61,6 +79,11 @@ class Voter final : public Node {
   MediaTable media_table_;
   Fetcher sink_fetcher_;
   std::optional<Sequencer> sequencer_;
+  TimecodeTracker timecode_{context_};
+  std::vector<AttemptReply> replies_;
+  SinkCommander commander_{context_, replies_};
+  LevelCoalescer levels_{context_};
+  OutputReport outputs_;
 
   /// The highest release that this voter has heard of. Its log may not have it yet.
   LogPosition release_;

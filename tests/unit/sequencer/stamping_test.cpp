@@ -27,9 +27,8 @@ struct ScheduleLimitTest : testing::Test {
   }
   RefusalReason submit_request(const Request& request) {
     append_operation(stamp_request(
-        {request, frame},
-        {rig, ledger.get_state(), rig.frame_rate.get_frame_start(frame), {}, media_table}));
-    return ledger.get_state().requests.at(request.request_id).reply.reason;
+        {request, frame}, {rig, ledger, rig.frame_rate.get_frame_start(frame), {}, media_table}));
+    return ledger.find_record(request, 0)->get_reply().reason;
   }
   RefusalReason schedule_cue(const std::string& request_id) {
     return submit_request({.request_id = request_id,

@@ -12,8 +12,9 @@ struct ReleaseRuleTest : testing::Test {
   Rig rig = make_rig();
   NodeContext context{rig, rig.get_sink(), Incarnation(7)};
   Log log = make_log({1, 1, 1});
-  std::vector<TimedRequest> unreleased{{make_position(1, 2), make_stamped_cue("a", 50), {}},
-                                       {make_position(1, 3), make_stamped_cue("b", 10), {}}};
+  std::vector<TimedRequest> unreleased{
+      make_timed_request(make_position(1, 2), make_stamped_cue("a", 50)),
+      make_timed_request(make_position(1, 3), make_stamped_cue("b", 10))};
   ReleaseRequest request{.sink_incarnation = Incarnation(7),
                          .reschedule_index = LogIndex(1),
                          .limit = make_position(1, 3)};

@@ -10,7 +10,7 @@ using enum ActionType;
 struct LayerTest : testing::Test {
   Layer layer;
 
-  void run_action(const LayerAction& action, int frame) {
+  void run_action(const Action& action, int frame) {
     apply_action(layer, action, ShowFrame(frame), {.frame_counts = {100}});
   }
   [[nodiscard]] std::int64_t get_media_frame(int frame) const {

@@ -1,0 +1,1 @@
+cuelock_add_component(cuelist DEPENDS cuelock_timeline)

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "cuelist/list_schedule.h"
+#include "cuelist/resolver.h"
+#include "cuelist/timecode_tracker.h"
+
+namespace cuelock {
+
+/// Decides, on the leader, when a list's last anchor no longer describes its timecode source. It
+/// keeps only a cache, so a new leader continues from the log.
+class Chase {
+ public:
+  /// The anchors to log now.
+  [[nodiscard]] std::vector<ResolvedOperation> make_anchors(const TimecodeTracker& tracker,
+                                                            const ShowInputs& inputs,
+                                                            ShowFrame frame);
+
+ private:
+  /// The timecode schedule of each list, and the show and media that they were made for.
+  std::map<const CueList*, std::vector<TimedCue>> schedules_;
+  std::pair<LogIndex, MediaVersion> schedules_key_;
+};
+
+[[nodiscard]] bool is_rate_mismatch(TimecodeRate list_rate, TimecodeRate source_rate);
+
+}  // namespace cuelock

@@ -1,0 +1,49 @@
+#pragma once
+
+// When the cues of a list run, and the state that they leave, as pure functions.
+
+#include <span>
+
+#include "model/request.h"
+#include "model/resolution.h"
+
+namespace cuelock {
+
+/// The index of the first cue of the chain that has the cue at `index`, and that after its last.
+[[nodiscard]] std::size_t find_chain_start(const CueList& list, std::size_t index);
+[[nodiscard]] std::size_t find_chain_end(const CueList& list, std::size_t index);
+
+struct Chain {
+  std::vector<Step> steps;
+  std::int64_t duration_frames = 0;
+};
+
+/// The steps of a GO on the cue at `index`.
+[[nodiscard]] Chain make_chain(const CueList& list, std::size_t index, const MediaSwitch& media);
+
+/// A cue at its nominal offset, at which every clip runs to its end undisturbed.
+struct TimedCue {
+  const ShowCue* cue = nullptr;
+  std::int64_t offset_frames = 0;
+  /// The sum of ShowCue::get_cost over the earlier cues of the schedule.
+  std::size_t preceding_cost = 0;
+};
+
+/// `duration` in frames, rounded to the nearest.
+[[nodiscard]] std::int64_t round_to_frames(Duration duration, FrameRate frame_rate);
+
+/// The cues that timecode starts, directly or in a chain, in the order in which they run.
+[[nodiscard]] std::vector<TimedCue> make_timecode_schedule(const CueList& list,
+                                                           FrameRate frame_rate,
+                                                           const MediaSwitch& media);
+
+/// The state, after the first `played_count` cues, of every layer that `schedule` plays on.
+[[nodiscard]] std::vector<RestoredLayer> compute_layers(std::span<const TimedCue> schedule,
+                                                        std::size_t played_count,
+                                                        const MediaSwitch& media);
+/// The same for manual GOs up to the cue at `index`, whose GO is the origin.
+[[nodiscard]] std::vector<RestoredLayer> compute_layers_before(const CueList& list,
+                                                               std::size_t index,
+                                                               const MediaSwitch& media);
+
+}  // namespace cuelock

@@ -1,0 +1,88 @@
+#include "cuelist/loaded_show.h"
+
+namespace cuelock {
+namespace {
+
+constexpr std::int64_t kMaxEntriesBetweenParts = 65'536;
+
+}  // namespace
+
+void LoadedShow::append_fragment(Show fragment, LogIndex index) {
+  auto lists = std::exchange(fragment.lists, {});
+  if (std::exchange(index_, index) == LogIndex()) show_ = std::move(fragment);
+  for (auto& list : lists) {
+    auto cues = std::exchange(list.cues, {});
+    if (show_.lists.empty() || show_.lists.back().name != list.name) {
+      show_.lists.push_back(std::move(list));
+      cue_indexes_.emplace_back();
+    }
+    for (auto& cue : cues) {
+      cue_indexes_.back().emplace(cue.number, show_.lists.back().cues.size());
+      show_.lists.back().cues.push_back(std::move(cue));
+    }
+  }
+}
+
+const CueList* LoadedShow::find_list(const std::string& name, const std::string& cue_number) const {
+  for (const auto& list : show_.lists) {
+    if ((name.empty() || list.name == name) && (cue_number.empty() || find_cue(list, cue_number)))
+      return &list;
+  }
+  return nullptr;
+}
+
+std::optional<std::size_t> LoadedShow::find_cue(const CueList& list,
+                                                const std::string& number) const {
+  const auto& indexes = cue_indexes_.at(&list - show_.lists.data());
+  const auto found = indexes.find(number);
+  return found == indexes.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::size_t LoadedShow::find_playhead(const CueList& list, const Playhead& playhead) const {
+  if (const auto next = find_cue(list, playhead.next)) return *next;
+  const auto previous = find_cue(list, playhead.previous);
+  return previous ? *previous + 1 : 0;
+}
+
+const ConsoleGroup* LoadedShow::find_console_group(const std::string& console) const {
+  for (const auto& group : show_.console_groups) {
+    if (std::ranges::count(group.consoles, console) > 0) return &group;
+  }
+  return nullptr;
+}
+
+bool ShowLoader::can_accept(const ShowPart& part) const {
+  return part.part_index == 0 ||
+         (is_loading() && part.load_id == load_id_ && part.part_index == part_count_);
+}
+
+void ShowLoader::add_part(ShowPart part, LogIndex index) {
+  for (const auto& list : part.fragment.lists) {
+    for (const auto& cue : list.cues) {
+      if (cue.continuation != Continuation::kAutoFollow) continue;
+      // Which clip is the longest depends on the media version at the time of the GO.
+      for (const auto& action : cue.actions) {
+        if (action.type == ActionType::kPlay)
+          followed_surfaces_.at(action.layer).insert(action.surfaces.get_first());
+      }
+    }
+  }
+  if (part.part_index == 0) staged_ = std::make_shared<LoadedShow>();
+  load_id_ = part.load_id;
+  part_count_ = part.part_index + 1;
+  staged_->append_fragment(std::move(part.fragment), index);
+  if (part.is_last) loaded_ = std::move(staged_);
+}
+
+void ShowLoader::expire_load(LogIndex index) {
+  if (is_loading() && index - staged_->get_index() > kMaxEntriesBetweenParts) staged_.reset();
+}
+
+bool ShowLoader::affects_follows(const Cue& cue) const {
+  return std::ranges::any_of(cue.actions, [&](const Action& action) {
+    return action.type <= ActionType::kSeek &&
+           !(action.surfaces & followed_surfaces_.at(action.layer)).empty();
+  });
+}
+
+}  // namespace cuelock

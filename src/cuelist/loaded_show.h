@@ -1,0 +1,58 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+
+#include "model/request.h"
+#include "model/resolution.h"
+
+namespace cuelock {
+
+/// A show with an index of its cue numbers.
+class LoadedShow {
+ public:
+  /// `index` is the entry of the part.
+  void append_fragment(Show fragment, LogIndex index);
+
+  [[nodiscard]] const Show& get_show() const { return show_; }
+  /// The entry of the last part.
+  [[nodiscard]] LogIndex get_index() const { return index_; }
+  /// Resolves TransportOperation::list.
+  [[nodiscard]] const CueList* find_list(const std::string& name,
+                                         const std::string& cue_number = {}) const;
+  /// These two require a list of this show.
+  [[nodiscard]] std::optional<std::size_t> find_cue(const CueList& list,
+                                                    const std::string& number) const;
+  [[nodiscard]] std::size_t find_playhead(const CueList& list, const Playhead& playhead) const;
+  [[nodiscard]] const ConsoleGroup* find_console_group(const std::string& console) const;
+
+ private:
+  Show show_;
+  LogIndex index_;
+  std::vector<boost::unordered_flat_map<std::string, std::size_t>> cue_indexes_;
+};
+
+/// Assembles shows from their parts, so that no single entry costs a voter much time.
+class ShowLoader {
+ public:
+  [[nodiscard]] bool can_accept(const ShowPart& part) const;
+  /// Requires `can_accept(part)`.
+  void add_part(ShowPart part, LogIndex index);
+  /// Abandons a load whose last part is long before the entry `index`.
+  void expire_load(LogIndex index);
+
+  /// While this is true, copies of the loader share mutable state.
+  [[nodiscard]] bool is_loading() const { return staged_ != nullptr; }
+  [[nodiscard]] const std::shared_ptr<const LoadedShow>& get_loaded() const { return loaded_; }
+  /// Whether `cue` changes a layer on which any show so far may have started an auto-follow.
+  [[nodiscard]] bool affects_follows(const Cue& cue) const;
+
+ private:
+  std::shared_ptr<const LoadedShow> loaded_ = std::make_shared<LoadedShow>();
+  std::shared_ptr<LoadedShow> staged_;
+  std::uint64_t load_id_ = 0;
+  std::size_t part_count_ = 0;
+  std::array<SurfaceSet, kLayerCount> followed_surfaces_;
+};
+
+}  // namespace cuelock

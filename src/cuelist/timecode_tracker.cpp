@@ -1,0 +1,110 @@
+#include "cuelist/timecode_tracker.h"
+
+namespace cuelock {
+namespace {
+
+constexpr int kConfirmingFrameCount = 3;
+/// Less than one frame of any rate, so a corrupted label never agrees with its neighbours.
+constexpr Duration kMaxJitter = 25ms;
+/// Delays only make a reading late, so the earliest origin of a window is the best estimate.
+constexpr std::size_t kWindowFrameCount = 32;
+/// Some senders repeat each frame while they roll.
+constexpr Duration kMinStandingTime = 60ms;
+/// A source that rolls from a standing position delivers its first frame within this time.
+constexpr Duration kMaxStartGap = 170ms;
+constexpr Duration kReaderTimeout = 200ms;
+constexpr Duration kFreewheelTime = 2s;
+
+}  // namespace
+
+bool TimecodeFilter::Run::extend_run(Timecode timecode, ShowTime origin) {
+  if (origins.empty() || timecode.rate != first_timecode.rate ||
+      abs(origin - std::ranges::min(origins)) > kMaxJitter)
+    return false;
+  origins.push_back(origin);
+  if (origins.size() > kWindowFrameCount) origins.pop_front();
+  return true;
+}
+
+bool TimecodeFilter::add_reading(const TimecodeReading& reading, ShowTime time) {
+  const auto timecode = reading.timecode;
+  repeat_count_ = std::exchange(last_timecode_, timecode) == timecode
+                      ? std::min(repeat_count_ + 1, kConfirmingFrameCount)
+                      : 1;
+  if (repeat_count_ == 1) last_change_time_ = time;
+  if (!reading.rolling ||
+      (repeat_count_ == kConfirmingFrameCount && time - last_change_time_ >= kMinStandingTime)) {
+    estimate_ = {TimecodeState::kStopped, timecode, last_change_time_};
+    locked_ = candidate_ = {};
+    return true;
+  }
+  if (repeat_count_ > 1) return false;
+
+  const auto origin = time - timecode.get_elapsed_time();
+  if (time - estimate_.time > kFreewheelTime) locked_ = {};
+  if (!locked_.extend_run(timecode, origin)) {
+    if (!candidate_.extend_run(timecode, origin)) candidate_ = {timecode, {origin}};
+    if (candidate_.origins.size() < kConfirmingFrameCount) return false;
+    locked_ = candidate_;
+    const auto gap =
+        locked_.first_timecode.get_elapsed_time() - estimate_.timecode.get_elapsed_time();
+    if (estimate_.state == TimecodeState::kStopped && gap > Duration() && gap <= kMaxStartGap)
+      locked_.first_timecode = estimate_.timecode;
+  }
+  candidate_.origins.clear();
+  estimate_ = {TimecodeState::kRolling, timecode,
+               std::ranges::min(locked_.origins) + timecode.get_elapsed_time(),
+               locked_.first_timecode};
+  return true;
+}
+
+void TimecodeTracker::receive_report(NodeId voter, const TimecodeReport& report) {
+  auto& reader = sources_[report.reading.source][report.reading.rank];
+  if (report.frame_start <= reader.last_frame_start &&
+      context_.now - reader.report_time < kReaderTimeout)
+    return;
+  reader.voter = voter;
+  reader.last_frame_start = report.frame_start;
+  reader.report_time = context_.now;
+  if (reader.filter.add_reading(report.reading, report.frame_start))
+    reader.confirmation_time = context_.now;
+}
+
+const TimecodeTracker::ReadersByRank::value_type& TimecodeTracker::select_reader(
+    const ReadersByRank& readers) const {
+  // Of equal elements the first, with the lowest rank, is the maximum.
+  return *std::ranges::max_element(readers, {}, [&](const auto& entry) {
+    const Reader& reader = entry.second;
+    return std::pair(get_state(reader) == TimecodeState::kRolling,
+                     std::min(reader.confirmation_time, context_.now - kReaderTimeout));
+  });
+}
+
+TimecodeState TimecodeTracker::get_state(const Reader& reader) const {
+  const auto state = reader.filter.get_estimate().state;
+  const auto age = context_.now - reader.confirmation_time;
+  if (state != TimecodeState::kRolling || age < kReaderTimeout) return state;
+  return age < kFreewheelTime ? TimecodeState::kFreewheeling : TimecodeState::kLost;
+}
+
+TimecodeEstimate TimecodeTracker::get_estimate(const std::string& source) const {
+  const auto found = sources_.find(source);
+  if (found == sources_.end()) return {};
+  const auto& reader = select_reader(found->second).second;
+  auto estimate = reader.filter.get_estimate();
+  estimate.state = context_.now - reader.confirmation_time < kFreewheelTime ? get_state(reader)
+                                                                            : TimecodeState::kLost;
+  return estimate;
+}
+
+std::vector<TimecodeStatus> TimecodeTracker::list_statuses() const {
+  std::vector<TimecodeStatus> statuses;
+  for (const auto& [source, readers] : sources_) {
+    const auto& [rank, reader] = select_reader(readers);
+    statuses.push_back(
+        {source, get_state(reader), reader.filter.get_estimate().timecode, reader.voter, rank});
+  }
+  return statuses;
+}
+
+}  // namespace cuelock

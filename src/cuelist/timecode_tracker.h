@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "model/node.h"
+
+namespace cuelock {
+
+/// The confirmed state of a timecode source.
+struct TimecodeEstimate {
+  TimecodeState state = TimecodeState::kLost;
+  /// The last confirmed frame, and when it started.
+  Timecode timecode;
+  ShowTime time;
+  /// The frame from which the source has been rolling.
+  Timecode first_timecode;
+};
+
+/// Confirms the starts, jumps and stops of one reader, and removes its jitter.
+class TimecodeFilter {
+ public:
+  /// Returns whether `reading` confirms the estimate. Requires increasing times.
+  bool add_reading(const TimecodeReading& reading, ShowTime time);
+  [[nodiscard]] const TimecodeEstimate& get_estimate() const { return estimate_; }
+
+ private:
+  /// Readings that agree on the show time of 00:00:00:00.
+  struct Run {
+    Timecode first_timecode;
+    std::deque<ShowTime> origins;
+
+    /// Returns false, and changes nothing, if the reading does not agree.
+    bool extend_run(Timecode timecode, ShowTime origin);
+  };
+
+  TimecodeEstimate estimate_;
+  Run locked_;
+  Run candidate_;
+  /// The last reading, when its value first arrived, and how often it has.
+  Timecode last_timecode_;
+  ShowTime last_change_time_;
+  int repeat_count_ = 0;
+};
+
+/// Follows every timecode reader of the cluster, and selects one per source.
+class TimecodeTracker {
+ public:
+  explicit TimecodeTracker(const NodeContext& context) : context_(context) {}
+
+  void receive_report(NodeId voter, const TimecodeReport& report);
+  /// A position that stands still is reported as kLost unless it is recent: this voter may have
+  /// missed a later one.
+  [[nodiscard]] TimecodeEstimate get_estimate(const std::string& source) const;
+  [[nodiscard]] std::vector<TimecodeStatus> list_statuses() const;
+
+ private:
+  struct Reader {
+    NodeId voter;
+    TimecodeFilter filter;
+    ShowTime last_frame_start;
+    LocalTime report_time = kDistantPast;
+    LocalTime confirmation_time = kDistantPast;
+  };
+  using ReadersByRank = std::map<std::int64_t, Reader>;
+
+  [[nodiscard]] const ReadersByRank::value_type& select_reader(const ReadersByRank& readers) const;
+  [[nodiscard]] TimecodeState get_state(const Reader& reader) const;
+
+  const NodeContext& context_;
+  std::map<std::string, ReadersByRank> sources_;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+
+#include "model/resolution.h"
+#include "model/show_status.h"
+
+namespace cuelock {
+
+struct ListState {
+  Playhead playhead;
+  /// The last anchor. Whatever else ends the timecode sequence changes its type to kStop.
+  std::optional<Anchor> anchor;
+
+  [[nodiscard]] bool is_chasing() const { return anchor && anchor->is_rolling(); }
+};
+
+/// The effect of the logged transport operations on the voters. Each one assigns absolute values,
+/// so leaving out a refused one is enough to undo it.
+struct TransportState {
+  /// By name, so that they survive a show load.
+  std::map<std::string, ListState> lists;
+  bool paused = false;
+  bool chase_armed = true;
+  Performance performance;
+
+  void apply_operation(const ResolvedOperation& operation, ShowFrame frame);
+  [[nodiscard]] const ListState& get_list(const std::string& name) const;
+};
+
+}  // namespace cuelock

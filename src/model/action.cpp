@@ -1,0 +1,60 @@
+#include "model/action.h"
+
+#include "base/hash.h"
+#include "model/validation.h"
+
+namespace cuelock {
+namespace {
+
+Result<> validate_action(const Action& action, const Rig& rig) {
+  if (action.surfaces.empty()) return make_error("surfaces is empty");
+  if (!(action.surfaces - rig.get_all_surfaces()).empty()) {
+    return make_error("surfaces has a surface that is not in the rig");
+  }
+  auto max_position = kMaxFrameCount;
+  if (action.type == ActionType::kPlay) {
+    if (action.asset.value >= rig.assets.size() ||
+        rig.assets[action.asset.value].frame_count == 0) {
+      return make_error("asset {} is not in the manifest", action.asset.value);
+    }
+    max_position = rig.assets[action.asset.value].frame_count - 1;
+  }
+  return validate_ranges({{"layer", static_cast<std::int64_t>(action.layer), kLayerCount - 1},
+                          {"position_frames", action.position_frames, max_position},
+                          {"opacity", action.opacity, kFullOpacity},
+                          {"duration_frames", action.duration_frames, kMaxFrameCount}});
+}
+
+}  // namespace
+
+Result<> validate_actions(const std::vector<Action>& actions, const Rig& rig) {
+  if (actions.size() > kMaxActionCount) {
+    return make_error("actions has {} elements; it must have 1 to {}", actions.size(),
+                      kMaxActionCount);
+  }
+  for (std::size_t index = 0; index < actions.size(); ++index) {
+    if (const auto result = validate_action(actions[index], rig); !result) {
+      return make_error("actions[{}].{}", index, result.error().message);
+    }
+  }
+  return {};
+}
+
+std::uint64_t hash_actions(const std::vector<Action>& actions, std::uint64_t hash) {
+  for (const auto& action : actions) {
+    hash = hash_integers(hash, action.type, hash_bytes(action.surfaces.get_bitmap()), action.layer,
+                         action.asset.value, action.loop, action.position_frames, action.opacity,
+                         action.duration_frames);
+  }
+  return hash;
+}
+
+std::size_t estimate_encoded_size(const std::vector<Action>& actions) {
+  constexpr std::size_t kActionOverheadBytes = 18;
+  std::size_t size = 0;
+  for (const auto& action : actions)
+    size += kActionOverheadBytes + action.surfaces.get_bitmap().size();
+  return size;
+}
+
+}  // namespace cuelock

@@ -1,0 +1,97 @@
+#pragma once
+
+// What the leader makes of a TransportCommand. It is logged with the request and is self-contained,
+// so players, the sink and the verifier never need the show.
+
+#include <optional>
+
+#include "base/timecode.h"
+#include "model/layer.h"
+#include "model/transport.h"
+
+namespace cuelock {
+
+struct LayerAddress {
+  SurfaceId surface;
+  std::size_t layer = 0;
+  bool operator==(const LayerAddress&) const = default;
+};
+
+/// One cue of a sequence. It runs `offset_frames` after the sequence's origin.
+struct Step {
+  /// Empty for kActions and kStopCue.
+  std::string cue_number;
+  std::int64_t offset_frames = 0;
+  std::vector<Action> actions;
+  /// If set, the origin of the later steps is the end of the clip that this step plays there.
+  std::optional<LayerAddress> followed_layer;
+  bool operator==(const Step&) const = default;
+};
+
+/// The state of one layer on `surfaces`. Its frames count from the origin.
+struct RestoredLayer {
+  SurfaceSet surfaces;
+  std::size_t layer = 0;
+  Layer state;
+  bool operator==(const RestoredLayer&) const = default;
+};
+
+/// Cue numbers, so that a playhead survives a show load. Either is empty at that end of the list.
+struct Playhead {
+  std::string previous;
+  std::string next;
+  bool operator==(const Playhead&) const = default;
+};
+
+/// The values are stored in the log.
+enum class AnchorType : std::uint8_t {
+  kStart,   ///< Timecode has started or jumped: replaces the list's layers and sequences.
+  kUpdate,  ///< Moves the origin of the timecode sequence, and replaces its steps from
+            ///< `first_offset`.
+  kStop,    ///< Ends the timecode sequence.
+  kLocate,  ///< Timecode stands at a new position: restores still layers and ends the sequences.
+};
+
+inline constexpr std::int64_t kUnboundedOffset = INT64_MAX;
+
+/// Ties a list's timecode to show frames. Offsets are show frames since 00:00:00:00.
+struct Anchor {
+  AnchorType type = AnchorType::kStart;
+  /// The reading that caused this anchor, at the list's rate.
+  Timecode position;
+  /// The show frame of 00:00:00:00. It may be negative.
+  ShowFrame origin_frame;
+  /// The anchor carries the steps in [`first_offset`, `end_offset`). A later kUpdate carries more.
+  std::int64_t first_offset = 0;
+  std::int64_t end_offset = 0;
+  /// The entry that loaded the show from which the steps were taken.
+  LogIndex show_index;
+
+  [[nodiscard]] bool is_rolling() const { return type <= AnchorType::kUpdate; }
+  bool operator==(const Anchor&) const = default;
+};
+
+struct ResolvedOperation {
+  TransportVerb verb = TransportVerb::kGo;
+  std::string list;
+  std::string cue_number;
+  /// The list's new playhead.
+  std::optional<Playhead> playhead;
+  /// Set for kAnchor. Otherwise the origin of `layers` and `steps` is the assigned frame.
+  std::optional<Anchor> anchor;
+  std::vector<RestoredLayer> layers;
+  std::vector<Step> steps;
+  std::string performance_name;
+  bool operator==(const ResolvedOperation&) const = default;
+};
+
+struct Resolution {
+  std::vector<ResolvedOperation> operations;
+  /// The addressed surfaces.
+  SurfaceSet surfaces;
+  /// From the assigned frame to the last step of a chain, if nothing is paused or sought.
+  std::int64_t duration_frames = 0;
+  bool operator==(const Resolution&) const = default;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "model/reply.h"
+#include "model/show.h"
+#include "model/transport.h"
+
+namespace cuelock {
+
+struct Performance {
+  /// A new cluster is in performance 1.
+  std::int64_t number = 1;
+  std::string name;
+  bool running = true;
+  ShowFrame start_frame;
+};
+
+struct ListStatus {
+  /// The index of the cue that the next GO fires; the number of cues at the end of the list.
+  std::size_t playhead_index = 0;
+  /// The list's timecode cues are running.
+  bool chasing = false;
+  /// Its source has another rate than the list.
+  bool rate_mismatch = false;
+};
+
+enum class TimecodeState : std::uint8_t {
+  kLost,     ///< No signal, and the freewheel has ended.
+  kStopped,  ///< The source stands at a position.
+  kRolling,
+  kFreewheeling,
+};
+
+struct TimecodeStatus {
+  std::string source;
+  TimecodeState state = TimecodeState::kLost;
+  /// The last confirmed reading, and the voter and rank of its reader.
+  Timecode timecode;
+  NodeId voter;
+  std::int64_t rank = 0;
+};
+
+/// A request and its answer.
+struct Decision {
+  std::string request_id;
+  std::string console;
+  /// Of the first operation, for a TransportCommand.
+  std::optional<TransportVerb> verb;
+  Reply reply;
+};
+
+/// What a voter knows about the show.
+struct ShowStatus {
+  /// Never null. It has no lists until a show is loaded. Any thread may read it.
+  std::shared_ptr<const Show> show;
+  /// The entry that loaded `show`, or 0.
+  LogIndex show_index;
+  std::vector<ListStatus> lists;  ///< Parallel to Show::lists.
+  bool paused = false;
+  bool chase_armed = true;
+  Performance performance;
+  std::vector<TimecodeStatus> timecode_sources;
+  /// The last GO, if it was refused for a reason other than being a duplicate. It raises an alarm.
+  std::optional<Decision> refused_go;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,65 @@
+#include "base/hash.h"
+#include "model/request.h"
+
+namespace cuelock {
+namespace {
+
+/// A part takes each voter about as long as a burst of cues, so a load delays no cue by more.
+constexpr std::size_t kPartBytes = 48U << 10U;
+constexpr std::size_t kCueOverheadBytes = 12;
+
+std::uint64_t hash_show(const Show& show) {
+  auto hash = hash_bytes(show.name);
+  for (const auto& group : show.surface_groups)
+    hash = hash_bytes(group.surfaces.get_bitmap(), hash_bytes(group.name, hash));
+  for (const auto& group : show.console_groups) {
+    for (const auto& console : group.consoles)
+      hash = hash_bytes(console, hash_bytes(group.name, hash));
+  }
+  for (const auto& list : show.lists) {
+    hash = hash_integers(hash, hash_bytes(list.name), hash_bytes(list.timecode_source),
+                         list.timecode_rate);
+    for (const auto& cue : list.cues) {
+      hash = hash_integers(hash_actions(cue.actions, hash), hash_bytes(cue.number),
+                           hash_bytes(cue.label), cue.pre_wait_frames, cue.continuation,
+                           cue.post_wait_frames, cue.timecode_frame.value_or(-1));
+    }
+  }
+  return hash;
+}
+
+std::vector<Show> make_fragments(const Show& show) {
+  std::vector<Show> fragments{{show.name, {}, show.surface_groups, show.console_groups}};
+  std::size_t byte_count = 0;
+  for (const auto& list : show.lists) {
+    const CueList empty_list{list.name, {}, list.timecode_source, list.timecode_rate};
+    fragments.back().lists.push_back(empty_list);
+    for (const auto& cue : list.cues) {
+      if (byte_count >= kPartBytes) {
+        fragments.push_back({.lists = {empty_list}});
+        byte_count = 0;
+      }
+      fragments.back().lists.back().cues.push_back(cue);
+      byte_count += kCueOverheadBytes + cue.number.size() + cue.label.size() +
+                    estimate_encoded_size(cue.actions);
+    }
+  }
+  return fragments;
+}
+
+}  // namespace
+
+std::vector<Request> split_show(const Show& show, const std::string& request_id,
+                                const std::string& console) {
+  const auto load_id = hash_bytes(request_id, hash_show(show));
+  auto fragments = make_fragments(show);
+  std::vector<Request> requests;
+  for (std::size_t index = 0; index < fragments.size(); ++index) {
+    const bool is_last = index + 1 == fragments.size();
+    requests.push_back({is_last ? request_id : fmt::format("show-{:016x}-{}", load_id, index),
+                        console, ShowPart{load_id, index, is_last, std::move(fragments[index])}});
+  }
+  return requests;
+}
+
+}  // namespace cuelock

@@ -1,0 +1,155 @@
+#include "timeline/playback.h"
+
+#include "base/hash.h"
+#include "timeline/sequence.h"
+#include "wire/projection.h"
+
+namespace cuelock {
+namespace {
+
+/// The changes that one request or step makes to `state`, all on one frame.
+class Execution {
+ public:
+  Execution(PlaybackState& state, Term term, CueKey key)
+      : state_(state), source_{term, key.index}, frame_(key.frame) {
+    state.history.hash =
+        hash_integers(state.history.hash, term.value, key.index.value, frame_.value);
+    // A resume or an anchor can make a step with a lower index due on its own frame.
+    state.last_executed = std::max(state.last_executed, key);
+  }
+
+  void apply_projected_actions(std::string_view payload) {
+    while (!payload.empty() && !state_.layers.empty()) {
+      const auto action = take_projected_action(payload);
+      apply_action(state_.layers[action.layer], action, frame_, *state_.media);
+      changed_layers_.set(action.layer);
+    }
+  }
+
+  void run_action(const Action& action, bool affects_follows) {
+    const auto change = [&](Layer& layer) { apply_action(layer, action, frame_, *state_.media); };
+    change_layers(action.surfaces, action.layer, change);
+    if (!affects_follows) return;
+    change_followed_clips(action.surfaces, action.layer, [&](Layer& clip) {
+      action.type == ActionType::kPlay ? replace_content(clip, {}) : change(clip);
+    });
+  }
+
+  void activate_media(std::shared_ptr<const MediaSwitch> media) {
+    state_.media = std::move(media);
+    change_all_layers([&](Layer& layer) { switch_media(layer, frame_, *state_.media); });
+  }
+
+  void run_operation(const ResolvedOperation& operation,
+                     const std::shared_ptr<const Resolution>& owner) {
+    using enum TransportVerb;
+    const auto verb = operation.verb;
+    std::erase_if(state_.sequences,
+                  [&](const Sequence& sequence) { return is_ended_by(sequence, operation); });
+    if (verb == kPause) change_all_layers([&](Layer& layer) { suspend_layer(layer, frame_); });
+    for (auto& sequence : state_.sequences) {
+      if (verb == kPause) sequence.suspended_at = sequence.suspended_at.value_or(frame_);
+      if (verb == kResume) resume_sequence(sequence, frame_);
+    }
+    if (verb == kResume) change_all_layers([&](Layer& layer) { resume_layer(layer, frame_); });
+    if (verb == kStop || verb == kPanic)
+      change_all_layers([](Layer& layer) { replace_content(layer, {}); });
+    if (verb == kPanic) state_.panic_index = source_.index;
+
+    const auto origin = operation.anchor ? operation.anchor->origin_frame : frame_;
+    for (const auto& restored : operation.layers) {
+      change_layers(restored.surfaces, restored.layer,
+                    [&](Layer& layer) { replace_content(layer, restored.state, origin); });
+      change_followed_clips(restored.surfaces, restored.layer,
+                            [](Layer& clip) { replace_content(clip, {}); });
+    }
+    add_steps(state_.sequences, {owner, &operation}, source_, origin);
+  }
+
+  LayerMask finish_execution() {
+    std::erase_if(state_.sequences, is_finished);
+    return changed_layers_;
+  }
+
+ private:
+  void change_layers(const SurfaceSet& surfaces, std::size_t layer, const auto& change) {
+    surfaces.visit_members([&](SurfaceId surface) {
+      if (!state_.surfaces.contains(surface)) return;
+      change(state_.layers[((surface - state_.surfaces.first) * kLayerCount) + layer]);
+      changed_layers_.set(layer);
+    });
+  }
+
+  void change_followed_clips(const SurfaceSet& surfaces, std::size_t layer, const auto& change) {
+    for (auto& sequence : state_.sequences) {
+      if (sequence.followed && sequence.followed->address.layer == layer &&
+          surfaces.contains(sequence.followed->address.surface)) {
+        change_followed_clip(sequence, frame_, change);
+      }
+    }
+  }
+
+  void change_all_layers(const auto& change) {
+    std::ranges::for_each(state_.layers, change);
+    changed_layers_.set();
+    for (auto& sequence : state_.sequences) change_followed_clip(sequence, frame_, change);
+  }
+
+  PlaybackState& state_;
+  LogPosition source_;
+  ShowFrame frame_;
+  LayerMask changed_layers_;
+};
+
+}  // namespace
+
+std::optional<DueStep> find_next_step(const PlaybackState& state) {
+  std::optional<DueStep> first;
+  for (std::size_t index = 0; index < state.sequences.size(); ++index) {
+    const auto& sequence = state.sequences[index];
+    const auto frame = get_next_frame(sequence);
+    if (!frame) continue;
+    const CueKey key{std::max(*frame, state.last_executed.frame), sequence.source.index};
+    if (!first || key < first->key) first = {key, index};
+  }
+  return first;
+}
+
+LayerMask execute_step(PlaybackState& state, const DueStep& due) {
+  auto& sequence = state.sequences[due.sequence_index];
+  const auto late_frames = due.key.frame - get_next_frame(sequence).value_or(due.key.frame);
+  const auto& step = *sequence.table->steps[sequence.next_index++];
+  sequence.last_offset = step.offset_frames;
+  sequence.followed.reset();
+
+  Execution execution(state, sequence.source.term, due.key);
+  ++state.history.cue_sequence;
+  for (auto action : step.actions) {
+    action.position_frames += late_frames;
+    execution.run_action(action, true);
+  }
+  follow_clip(sequence, step, due.key.frame, *state.media);
+  return execution.finish_execution();
+}
+
+LayerMask execute_cue(PlaybackState& state, const ScheduledCue& cue) {
+  if (cue.key.index < state.panic_index) return {};
+  Execution execution(state, cue.term, cue.key);
+  const auto& stamped = cue.stamped;
+  if (!stamped) {
+    ++state.history.cue_sequence;
+    execution.apply_projected_actions(cue.projected_actions.get_view());
+  } else if (const auto* plain = std::get_if<Cue>(&stamped->request.command)) {
+    ++state.history.cue_sequence;
+    for (const auto& action : plain->actions)
+      execution.run_action(action, stamped->affects_follows);
+  } else if (const auto* media = std::get_if<MediaSwitch>(&stamped->request.command)) {
+    execution.activate_media({stamped, media});
+  } else if (stamped->resolution) {
+    for (const auto& operation : stamped->resolution->operations)
+      execution.run_operation(operation, stamped->resolution);
+  }
+  return execution.finish_execution();
+}
+
+}  // namespace cuelock

@@ -1,0 +1,33 @@
+#pragma once
+
+// When the steps of a sequence are due, and what starts, moves and ends it.
+
+#include "timeline/layer.h"
+
+namespace cuelock {
+
+/// Starts the sequence of `operation`, if it has one, or updates its list's timecode sequence.
+void add_steps(std::vector<Sequence>& sequences,
+               const std::shared_ptr<const ResolvedOperation>& operation, LogPosition source,
+               ShowFrame origin);
+[[nodiscard]] bool is_ended_by(const Sequence& sequence, const ResolvedOperation& operation);
+/// A timecode sequence is never finished, because an anchor may add steps.
+[[nodiscard]] bool is_finished(const Sequence& sequence);
+/// The origin plus the next step's offset; unset if there is no such frame at present.
+[[nodiscard]] std::optional<ShowFrame> get_next_frame(const Sequence& sequence);
+void resume_sequence(Sequence& sequence, ShowFrame frame);
+
+/// Makes `sequence` await the clip that `step` has just played, if the step has a followed layer.
+void follow_clip(Sequence& sequence, const Step& step, ShowFrame frame, const MediaSwitch& media);
+
+/// Applies `change` to the followed clip, unless it has already ended. Emptying the clip finishes
+/// the sequence.
+void change_followed_clip(Sequence& sequence, ShowFrame frame, const auto& change) {
+  if (sequence.origin && *sequence.origin <= frame) sequence.followed.reset();
+  if (!sequence.followed) return;
+  change(sequence.followed->state);
+  sequence.origin = get_end_frame(sequence.followed->state);
+  if (sequence.origin) sequence.origin = std::max(*sequence.origin, frame);
+}
+
+}  // namespace cuelock

@@ -1,0 +1,81 @@
+#include "voter/show_reporter.h"
+
+#include "cuelist/chase.h"
+#include "wire/operation_codec.h"
+
+namespace cuelock {
+namespace {
+
+Decision read_decision(const Log& log, const RequestRecord& record) {
+  const auto operation = decode_entry(log.get_entry(record.log_index));
+  const auto* refused = std::get_if<RefusedRequest>(&operation);
+  return make_decision(
+      (refused != nullptr ? refused->stamped : std::get<StampedRequest>(operation)).request,
+      record.get_reply());
+}
+
+}  // namespace
+
+Decision make_decision(const Request& request, Reply reply) {
+  Decision decision{request.request_id, request.console, std::nullopt, std::move(reply)};
+  if (const auto* command = std::get_if<TransportCommand>(&request.command)) {
+    const auto& operation = command->operations.front();
+    decision.verb = operation.verb;
+    if (decision.reply.list.empty()) {
+      decision.reply.list = operation.list;
+      decision.reply.cue_number = operation.cue_number;
+    }
+  }
+  return decision;
+}
+
+ShowStatus make_show_status(const Log& log, const Ledger& ledger, const TimecodeTracker& timecode,
+                            const std::optional<LocalGoFailure>& local_failure) {
+  const auto& state = ledger.get_state();
+  const auto& loaded = state.shows.get_loaded();
+  const auto& transport = state.decided_transport;
+  ShowStatus status{.show = {loaded, &loaded->get_show()},
+                    .show_index = loaded->get_index(),
+                    .paused = transport.paused,
+                    .chase_armed = transport.chase_armed,
+                    .performance = transport.performance,
+                    .timecode_sources = timecode.list_statuses()};
+  for (const auto& list : status.show->lists) {
+    const auto& list_state = transport.get_list(list.name);
+    const auto source = timecode.get_estimate(list.timecode_source);
+    status.lists.push_back({loaded->find_playhead(list, list_state.playhead),
+                            list_state.is_chasing(),
+                            source.state != TimecodeState::kLost &&
+                                is_rate_mismatch(list.timecode_rate, source.timecode.rate)});
+  }
+  if (local_failure && local_failure->last_go_index >= state.get_last_go_index()) {
+    status.refused_go = local_failure->decision;
+  } else if (state.last_go != nullptr &&
+             state.last_go->get_reply().status == ReplyStatus::kRefused) {
+    status.refused_go = read_decision(log, *state.last_go);
+  }
+  return status;
+}
+
+std::vector<Decision> list_committed_decisions(const Log& log, const Ledger& ledger,
+                                               LogIndex commit_index, LogIndex after,
+                                               std::size_t max_count) {
+  // Only a bounded suffix of the records can be undecided.
+  constexpr std::ptrdiff_t kMaxScanLength = 16'384;
+  const auto& records = ledger.get_requests().get_records();
+  const auto first = std::ranges::upper_bound(records, after, {}, &RequestRecord::log_index);
+  const auto end = std::find_if(records.end() - std::min(records.end() - first, kMaxScanLength),
+                                records.end(), [&](const RequestRecord& record) {
+                                  return record.decision_index == LogIndex() ||
+                                         record.decision_index > commit_index;
+                                });
+  std::vector<Decision> decisions;
+  for (auto record =
+           end - static_cast<std::ptrdiff_t>(std::min<std::size_t>(end - first, max_count));
+       record != end; ++record) {
+    decisions.push_back(read_decision(log, *record));
+  }
+  return decisions;
+}
+
+}  // namespace cuelock

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "model/node.h"
+
+namespace cuelock {
+
+/// Delivers an operator's commands to the sink, one at a time and in order, and mutes it when a
+/// panic is not acknowledged in time. It needs no leader.
+class SinkCommander {
+ public:
+  /// Appends the answers to `replies`.
+  SinkCommander(NodeContext& context, std::vector<AttemptReply>& replies)
+      : context_(context), replies_(replies) {}
+
+  void submit_command(std::optional<AttemptId> attempt, SinkVerb verb, NodeId player = {});
+  void receive_reply(const SinkCommandReply& reply);
+  void watch_panic(AttemptId attempt, LocalTime arrival);
+  /// Called with the answer to every request.
+  void observe_answer(const AttemptReply& answer);
+  void poll();
+
+ private:
+  struct QueuedCommand {
+    std::optional<AttemptId> attempt;
+    SinkCommand command;
+    LocalTime deadline;
+  };
+
+  void finish_command(Reply reply);
+
+  NodeContext& context_;
+  std::vector<AttemptReply>& replies_;
+  std::deque<QueuedCommand> queue_;
+  std::int64_t command_count_ = 0;
+  LocalTime next_send_time_ = kDistantPast;
+  std::map<AttemptId, LocalTime> panic_deadlines_;
+};
+
+}  // namespace cuelock

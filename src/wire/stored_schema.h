@@ -1,0 +1,89 @@
+#pragma once
+
+// The schema of the cue log. A field's number is its position, so only ever append to a list, and
+// to the alternatives of Operation. Internal to wire/.
+
+#include "model/stored_state.h"
+#include "wire/field_codec.h"
+
+namespace cuelock::wire {
+
+CUELOCK_SCHEMA(Action, type, surfaces, layer, asset, loop, position_frames, opacity,
+               duration_frames)
+CUELOCK_SCHEMA(Cue, actions)
+CUELOCK_SCHEMA(Cancel, target_request_id)
+CUELOCK_SCHEMA(ServiceChange, surface, in_service)
+CUELOCK_SCHEMA(MediaSwitch, version, frame_counts, surfaces)
+CUELOCK_SCHEMA(TransportOperation, verb, list, cue_number, actions, performance_name)
+CUELOCK_SCHEMA(TransportCommand, operations)
+CUELOCK_SCHEMA(ShowCue, number, label, actions, pre_wait_frames, continuation, post_wait_frames,
+               timecode_frame)
+CUELOCK_SCHEMA(CueList, name, cues, timecode_source, timecode_rate)
+CUELOCK_SCHEMA(SurfaceGroup, name, surfaces)
+CUELOCK_SCHEMA(ConsoleGroup, name, consoles)
+CUELOCK_SCHEMA(Show, name, lists, surface_groups, console_groups)
+CUELOCK_SCHEMA(ShowPart, load_id, part_index, is_last, fragment)
+
+CUELOCK_CUSTOM_SCHEMA(Request) {
+  CUELOCK_FIELDS(1, request_id, console)
+  visitor.template visit_alternative<Cue>(3, model.command);
+  visitor.template visit_alternative<Cancel>(4, model.command);
+  visitor.template visit_alternative<ServiceChange>(5, model.command);
+  CUELOCK_FIELDS(6, at_frame, delay_frames, max_delay_frames)
+  visitor.template visit_alternative<MediaSwitch>(9, model.command);
+  visitor.template visit_alternative<TransportCommand>(10, model.command);
+  visitor.template visit_alternative<ShowPart>(11, model.command);
+}
+
+CUELOCK_SCHEMA(Layer, asset, frame_count, loop, paused, suspended, fade_suspended, anchor_frame,
+               anchor_position, fade_start_frame, fade_duration_frames, start_opacity, end_opacity,
+               attenuation)
+CUELOCK_SCHEMA(LayerAddress, surface, layer)
+CUELOCK_SCHEMA(Step, cue_number, offset_frames, actions, followed_layer)
+CUELOCK_SCHEMA(RestoredLayer, surfaces, layer, state)
+CUELOCK_SCHEMA(Playhead, previous, next)
+CUELOCK_SCHEMA(Timecode, rate, frame_number)
+CUELOCK_SCHEMA(Anchor, type, position, origin_frame, first_offset, end_offset, show_index)
+CUELOCK_SCHEMA(ResolvedOperation, verb, list, cue_number, playhead, anchor, layers, steps,
+               performance_name)
+CUELOCK_SCHEMA(Resolution, operations, surfaces, duration_frames)
+
+CUELOCK_CUSTOM_SCHEMA(TermStart) {}
+CUELOCK_SCHEMA(Readmit, voter, incarnation)
+CUELOCK_SCHEMA(StampedRequest, request, received_frame, requested_frame, assigned_frame,
+               skipped_surfaces, target_index, target_frame, resolution, affects_follows,
+               request_scope)
+CUELOCK_SCHEMA(Refusal, reason, dark_surfaces, players_without_media)
+CUELOCK_SCHEMA(RefusedRequest, stamped, refusal)
+CUELOCK_SCHEMA(RefusedEntry, index, refusal)
+CUELOCK_SCHEMA(Reschedule, release_index, frame, out_of_service, refused_entries)
+CUELOCK_SCHEMA(UnconfirmedCue, index, surfaces)
+CUELOCK_SCHEMA(Outcome, last_index, unconfirmed_cues, settled_frame)
+CUELOCK_SCHEMA(Takeover, surface, epoch, frame)
+CUELOCK_SCHEMA(TakeoverList, takeovers)
+CUELOCK_SCHEMA(HostAssignment, node, generation, spare)
+
+CUELOCK_SCHEMA(LogPosition, term, index)
+
+/// A LogSlice is stored by column, so that all its payloads share one buffer.
+struct SliceColumns {
+  LogPosition previous;
+  std::vector<Term> terms;
+  std::vector<std::uint8_t> timed;
+  std::vector<std::size_t> payload_sizes;
+  std::string payloads;
+};
+// Format version 2 also has fields 6 and 7, which are ignored.
+CUELOCK_SCHEMA(SliceColumns, previous, terms, timed, payload_sizes, payloads)
+
+template <>
+struct Schema<LogSlice> {
+  static void visit_fields(const LogSlice& slice, FieldWriter& writer);
+  static void visit_fields(LogSlice& slice, FieldReader& reader);
+};
+
+CUELOCK_SCHEMA(ClockBound, era, limit)
+CUELOCK_SCHEMA(HardState, term, voted_for, complete, clock_bound, mute)
+CUELOCK_SCHEMA(LogRecord, hard_state, slice, writer)
+
+}  // namespace cuelock::wire
