@@ -64,6 +64,7 @@ void Sink::receive_message(const Origin& origin, const Message& message) {
 }
 
 void Sink::handle_record(const Origin& origin, const FrameRecord& record) {
+  record_time_ = context_.now;
   bool usable = false;
   if (clock_.is_running()) {
     usable = switcher_.receive_record(origin, record,
@@ -282,9 +283,11 @@ bool Sink::has_current_release() const {
 SurfaceSet Sink::get_dark_surfaces() const {
   if (presenting_) return switcher_.get_dark_surfaces();
   // Presentation may be waiting for a release, which a surface without players must not block.
-  // But the sink waits longer for the first player, or no other node might have that release.
+  // But it waits longer for one of the rendering players, or no other node might have that release.
   const auto unready = players_.find_unready_surfaces();
-  const auto delay = unready == context_.rig.get_all_surfaces() ? kColdWarmUpTimeout : kDarkDelay;
+  const bool expects_player =
+      unready == context_.rig.get_all_surfaces() && context_.now - record_time_ < kDarkDelay;
+  const auto delay = expects_player ? kColdWarmUpTimeout : kDarkDelay;
   return context_.now - tick_start_time_ < delay ? SurfaceSet() : unready;
 }
 

@@ -77,6 +77,7 @@ class Sink final : public Node {
   /// The next tick to close. It advances whenever the clock runs, also before presentation starts.
   ShowFrame open_tick_;
   LocalTime tick_start_time_;
+  LocalTime record_time_ = kDistantPast;
 
   std::size_t repair_count_ = 0;
   bool presenting_ = false;
