@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "config/cluster_file.h"
+#include "config/endpoints.h"
 #include "config/manifest_file.h"
 #include "config/secrets.h"
 #include "system/address.h"
@@ -23,13 +24,17 @@ std::string NodeConfig::get_http_url() const {
   return fmt::format("http://{}:{}", host, http_port);
 }
 
+std::filesystem::path ClusterConfig::get_marker_path(std::string_view name) const {
+  return fmt::format("/dev/shm/cuelock-{}-{}-{}.marker", ::geteuid(), cluster_id, name);
+}
+
 std::filesystem::path ClusterConfig::get_budget_path() const {
   return fmt::format("/dev/shm/cuelock-{}-{}.budget-1", ::geteuid(), cluster_id);
 }
 
 Result<std::vector<NodeId>> ClusterConfig::list_local_nodes() const {
   std::vector<NodeId> local_nodes;
-  for (const NodeConfig& node : nodes) {
+  for (const NodeConfig& node : list_endpoints(*this)) {
     const auto address = resolve_address(node.host, node.cluster_port);
     if (!address) return make_error("{}: {}", node.name, address.error().message);
     if (is_local_address(address->sin_addr)) local_nodes.push_back(node.id);
@@ -67,6 +72,9 @@ Result<ClusterConfig> load_cluster_config(const std::filesystem::path& directory
   config->rig.assets = manifest->list_assets();
   config->rig.media_version = manifest->compute_version();
   config->manifest = std::move(*manifest);
+  const auto hosts = read_replacements_file(*config);
+  if (!hosts) return tl::unexpected(hosts.error());
+  apply_host_table(*config, *hosts);
   if (const auto result = read_secrets(*config); !result) return tl::unexpected(result.error());
   return config;
 }

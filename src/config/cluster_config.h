@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -11,6 +12,7 @@
 #include "base/result.h"
 #include "config/control_config.h"
 #include "media/chunk_table.h"
+#include "model/host_table.h"
 #include "model/rig.h"
 
 namespace cuelock {
@@ -23,6 +25,16 @@ inline constexpr std::uint16_t kDeferredPortOffset = 1;
 inline constexpr std::int64_t kMegabyte = 1'000'000;
 inline constexpr std::int64_t kDefaultVerifyRate = 200 * kMegabyte;
 inline constexpr std::int64_t kDefaultRepairRate = 50 * kMegabyte;
+inline constexpr std::int64_t kDefaultFrameLogBudgetBytes = 20'000 * kMegabyte;
+inline constexpr std::size_t kMaxSpareCount = 16;
+
+/// Determines which secrets a cluster directory holds.
+enum class DirectoryProfile : std::uint8_t {
+  kComplete,  ///< The cluster key and the tokens.
+  kPlayer,    ///< Only the cluster key.
+  kOperator,  ///< The tokens and the maintenance key.
+  kArchive,   ///< None: the result of `cuelock collect`.
+};
 
 /// Paths are absolute. A port or path that the role does not use is 0 or empty.
 struct NodeConfig {
@@ -54,8 +66,16 @@ struct ClusterConfig {
   std::string cluster_id;
   Rig rig;
   Manifest manifest;
-  /// Indexed by NodeId.
+  DirectoryProfile profile = DirectoryProfile::kComplete;
+  /// Indexed by NodeId. A node that `hosts` assigns to a spare has that spare's address.
   std::vector<NodeConfig> nodes;
+  /// Their ids follow those of the nodes. They have the ports and directories of every role.
+  std::vector<NodeConfig> spares;
+  /// The replacements that this directory knows of.
+  HostTable hosts;
+  /// What cluster.toml says about the nodes in `hosts`.
+  std::map<NodeId, NodeConfig> replaced_nodes;
+  std::int64_t frame_log_budget_bytes = kDefaultFrameLogBudgetBytes;
   /// The CPU time that a player spends on decoding one frame, in microseconds.
   std::int64_t decode_us = 0;
   /// Whether the two players of a surface run on disjoint halves of the allowed cores.
@@ -66,16 +86,21 @@ struct ClusterConfig {
   ControlConfig control;
 
   ClusterKey cluster_key{};
+  ClusterKey maintenance_key{};
   std::string operator_token;
   std::string viewer_token;
 
-  [[nodiscard]] const NodeConfig& get_node(NodeId node) const { return nodes.at(node.value); }
+  /// Also accepts the id of a spare.
+  [[nodiscard]] const NodeConfig& get_node(NodeId node) const {
+    return node.value < nodes.size() ? nodes[node.value] : spares.at(node.value - nodes.size());
+  }
   [[nodiscard]] std::filesystem::path get_chunk_table_path() const {
     return directory / kChunkTableFileName;
   }
+  [[nodiscard]] std::filesystem::path get_marker_path(std::string_view name) const;
   /// The file of the HostBudget.
   [[nodiscard]] std::filesystem::path get_budget_path() const;
-  /// The nodes whose host is this machine. Resolving names may block.
+  /// The nodes and spares whose configured host is this machine. Resolving names may block.
   [[nodiscard]] Result<std::vector<NodeId>> list_local_nodes() const;
   [[nodiscard]] std::optional<NodeId> find_node(std::string_view name) const;
   [[nodiscard]] std::optional<SurfaceId> find_surface(std::string_view name) const;

@@ -14,11 +14,10 @@
 namespace cuelock {
 namespace {
 
-constexpr std::string_view kFileName = "cluster.toml";
-constexpr std::int64_t kFormatVersion = 1;
-constexpr std::uint16_t kDefaultClusterPort = 7809;
-constexpr std::uint16_t kDefaultHttpPort = 7811;
-constexpr std::uint16_t kDefaultOscPort = 7812;
+constexpr std::int64_t kMaxFrameLogBudgetMegabytes = 10'000'000;
+/// Indexed by DirectoryProfile.
+constexpr std::array<std::string_view, 4> kProfileNames{"complete", "player", "operator",
+                                                        "archive"};
 
 constexpr std::string_view kSettingsTemplate =
     R"(# Every machine needs the same copy of this file. Stop all nodes before you change it.
@@ -82,17 +81,11 @@ std::vector<std::string_view> list_node_keys(Role role) {
   return {"host", "cluster_port", "http_port", "osc_port", "data_directory"};
 }
 
-NodeConfig read_node(const TableReader& nodes, const ClusterConfig& config, NodeId id,
+/// Overrides the defaults in `node`.
+NodeConfig read_node(const TableReader& table, const ClusterConfig& config, NodeConfig node,
                      ResourceRegistry& registry) {
-  NodeConfig node = make_default_node(config.rig, id);
-  const TableReader table = nodes.get_table(node.name);
-  table.reject_unknown_keys(list_node_keys(node.role));
   node.host = table.get_string("host");
-  if (!is_valid_host(node.host)) {
-    table.reject_key(
-        "host",
-        fmt::format("is {:?}; it must be the IPv4 address or the name of one machine", node.host));
-  }
+  check_host_address(table, "host", node.host);
 
   const auto read_port = [&](std::string_view key, std::uint16_t& port) {
     if (port == 0) return;
@@ -121,11 +114,18 @@ NodeConfig read_node(const TableReader& nodes, const ClusterConfig& config, Node
   registry.register_resource(
       fmt::format("{} on {}", node.data_directory.lexically_normal().string(), machine), node,
       table, "data_directory");
-  if (node.role != Role::kPlayer) {
-    node.marker_path =
-        fmt::format("/dev/shm/cuelock-{}-{}-{}.marker", ::geteuid(), config.cluster_id, node.name);
-  }
+  if (node.role != Role::kPlayer) node.marker_path = config.get_marker_path(node.name);
   return node;
+}
+
+void read_spares(const TableReader& spares, ClusterConfig& config, ResourceRegistry& registry) {
+  for (const std::string& name : spares.list_names(kMaxSpareCount)) {
+    if (config.find_node(name)) spares.reject_key(name, "has the name of a node");
+    const TableReader table = spares.get_table(name);
+    table.reject_unknown_keys(
+        {"host", "cluster_port", "http_port", "osc_port", "data_directory", "media_directory"});
+    config.spares.push_back(read_node(table, config, make_default_spare(config, name), registry));
+  }
 }
 
 void read_nodes(const TableReader& root, ClusterConfig& config) {
@@ -151,8 +151,12 @@ void read_nodes(const TableReader& root, ClusterConfig& config) {
   }
   ResourceRegistry registry;
   for (NodeId node; node.value < rig.get_node_count(); ++node) {
-    config.nodes.push_back(read_node(nodes, config, node, registry));
+    const NodeConfig defaults = make_default_node(rig, node);
+    const TableReader table = nodes.get_table(defaults.name);
+    table.reject_unknown_keys(list_node_keys(defaults.role));
+    config.nodes.push_back(read_node(table, config, defaults, registry));
   }
+  if (root.contains("spares")) read_spares(root.get_table("spares"), config, registry);
 }
 
 std::vector<Surface> read_surfaces(const TableReader& root) {
@@ -167,7 +171,20 @@ std::vector<Surface> read_surfaces(const TableReader& root) {
   return surfaces;
 }
 
+DirectoryProfile read_profile(const TableReader& root) {
+  const auto* const match =
+      std::ranges::find(kProfileNames, root.get_string("profile", std::string(kProfileNames[0])));
+  if (match == kProfileNames.end()) {
+    root.reject_key("profile", fmt::format("must be one of {}", fmt::join(kProfileNames, ", ")));
+  }
+  return static_cast<DirectoryProfile>(match - kProfileNames.begin());
+}
+
 void read_settings(const TableReader& root, ClusterConfig& config) {
+  config.profile = read_profile(root);
+  config.frame_log_budget_bytes =
+      kMegabyte * root.get_integer("frame_log_budget_mb", {1, kMaxFrameLogBudgetMegabytes},
+                                   kDefaultFrameLogBudgetBytes / kMegabyte);
   config.cluster_id = root.get_name("cluster_id");
   config.rig.frame_rate = root.get_frame_rate("frame_rate");
   config.rig.lead_frames = root.get_integer("lead_frames", {kMinLeadFrames, kMaxLeadFrames},
@@ -181,9 +198,9 @@ void read_settings(const TableReader& root, ClusterConfig& config) {
   config.repair_rate = read_rate(root, "repair_mb_per_second").value_or(config.repair_rate);
 }
 
-std::string format_node(const NodeConfig& node) {
-  std::string text = fmt::format("\n[nodes.{}]\nhost = {:?}\ncluster_port = {}\n", node.name,
-                                 node.host, node.cluster_port);
+std::string format_node(std::string_view table_name, const NodeConfig& node) {
+  std::string text = fmt::format("\n[{}.{}]\nhost = {:?}\ncluster_port = {}\n", table_name,
+                                 node.name, node.host, node.cluster_port);
   if (node.http_port != 0) text += fmt::format("http_port = {}\n", node.http_port);
   if (node.osc_port != 0) text += fmt::format("osc_port = {}\n", node.osc_port);
   text += fmt::format("data_directory = {:?}\n", node.data_directory.string());
@@ -195,6 +212,12 @@ std::string format_node(const NodeConfig& node) {
 }
 
 }  // namespace
+
+void check_host_address(const TableReader& table, std::string_view key, const std::string& host) {
+  if (is_valid_host(host)) return;
+  table.reject_key(
+      key, fmt::format("is {:?}; it must be the IPv4 address or the name of one machine", host));
+}
 
 bool is_valid_voter_count(std::size_t voter_count) {
   return voter_count % 2 == 1 && voter_count <= kMaxVoterCount;
@@ -220,29 +243,49 @@ NodeConfig make_default_node(const Rig& rig, NodeId node) {
   return config;
 }
 
+NodeConfig make_default_spare(const ClusterConfig& config, const std::string& name) {
+  return {.id = NodeId(config.rig.get_node_count() + config.spares.size()),
+          .name = name,
+          .role = Role::kPlayer,
+          .cluster_port = kDefaultClusterPort,
+          .http_port = kDefaultHttpPort,
+          .osc_port = kDefaultOscPort,
+          .data_directory = "data/" + name,
+          .media_directory = "media/" + name};
+}
+
+std::string_view get_profile_name(DirectoryProfile profile) {
+  return kProfileNames.at(static_cast<std::size_t>(profile));
+}
+
+void read_cluster_table(const TableReader& root, ClusterConfig& config) {
+  root.reject_unknown_keys({"version", "cluster_id", "frame_rate", "lead_frames",
+                            "render_window_us", "decode_us", "split_player_cores",
+                            "verify_mb_per_second", "repair_mb_per_second", "frame_log_budget_mb",
+                            "profile", "surfaces", "nodes", "spares", "control"});
+  read_settings(root, config);
+  config.rig.surfaces = read_surfaces(root);
+  read_nodes(root, config);
+  config.control = read_control_config(root, config);
+}
+
 Result<ClusterConfig> read_cluster_file(const std::filesystem::path& directory) {
   ClusterConfig config{.directory = directory};
-  const auto read_root = [&](const TableReader& root) {
-    root.reject_unknown_keys({"version", "cluster_id", "frame_rate", "lead_frames",
-                              "render_window_us", "decode_us", "split_player_cores",
-                              "verify_mb_per_second", "repair_mb_per_second", "surfaces", "nodes",
-                              "control"});
-    read_settings(root, config);
-    config.rig.surfaces = read_surfaces(root);
-    read_nodes(root, config);
-    config.control = read_control_config(root, config);
-  };
-  return read_toml_file(directory / kFileName, kFormatVersion, read_root).map([&] {
+  const auto read_root = [&](const TableReader& root) { read_cluster_table(root, config); };
+  return read_toml_file(directory / kClusterFileName, kClusterFileVersion, read_root).map([&] {
     return std::move(config);
   });
 }
 
 void write_cluster_file(const ClusterConfig& config) {
   std::string text =
-      fmt::format(kSettingsTemplate, kFormatVersion, config.cluster_id,
+      fmt::format(kSettingsTemplate, kClusterFileVersion, config.cluster_id,
                   format_frame_rate(config.rig.frame_rate), config.rig.lead_frames,
                   config.rig.render_window / 1us, config.decode_us, config.split_player_cores,
                   config.verify_rate / kMegabyte, config.repair_rate / kMegabyte);
+  if (config.profile != DirectoryProfile::kComplete) {
+    text += fmt::format("profile = {:?}\n", get_profile_name(config.profile));
+  }
   text +=
       "\n# The cue log refers to surfaces by their order here. An optional surface leaves\n"
       "# service by itself while it is dark; any other blocks the cues that address it.";
@@ -251,8 +294,9 @@ void write_cluster_file(const ClusterConfig& config) {
                         surface.name, surface.optional, surface.output_delay_frames);
   }
   text += "\n# A host is an IPv4 address or a name. Directories are relative to this file.";
-  for (const NodeConfig& node : config.nodes) text += format_node(node);
-  write_file(config.directory / kFileName, text);
+  for (const NodeConfig& node : config.nodes) text += format_node("nodes", node);
+  for (const NodeConfig& spare : config.spares) text += format_node("spares", spare);
+  write_file(config.directory / kClusterFileName, text);
 }
 
 }  // namespace cuelock

@@ -29,6 +29,7 @@ Result<> validate_options(const InitOptions& options) {
   }
   for (const Result<>& result :
        {check_range("--surfaces", options.surface_count, 1, kMaxSurfaceCount),
+        check_range("--spares", options.spare_count, 0, kMaxSpareCount),
         check_range("--assets", options.asset_count, 1, kMaxAssetCount),
         check_range("--media-bytes", options.media_bytes, 0, kMaxMediaBytes),
         check_range("--lead-frames", options.lead_frames.value_or(kMinLeadFrames), kMinLeadFrames,
@@ -43,23 +44,24 @@ Result<> validate_options(const InitOptions& options) {
 
 /// Gives the nodes consecutive addresses in a random /21 network inside 127.0.0.0/8, so that
 /// several clusters can use the same ports. It avoids 127.0.0.0/16, where system services listen.
-void assign_loopback_hosts(std::vector<NodeConfig>& nodes) {
+void assign_loopback_hosts(ClusterConfig& config) {
   constexpr std::size_t kHostsPerSubnet = 250;
   constexpr std::size_t kSubnetsPerCluster = 8;
   std::random_device random;
   const std::size_t second_octet = 1 + (random() % 254);
   const std::size_t first_subnet = random() % (256 / kSubnetsPerCluster) * kSubnetsPerCluster;
-  for (NodeConfig& node : nodes) {
-    node.host =
-        fmt::format("127.{}.{}.{}", second_octet, first_subnet + (node.id.value / kHostsPerSubnet),
-                    1 + (node.id.value % kHostsPerSubnet));
+  for (auto* nodes : {&config.nodes, &config.spares}) {
+    for (NodeConfig& node : *nodes) {
+      node.host = fmt::format("127.{}.{}.{}", second_octet,
+                              first_subnet + (node.id.value / kHostsPerSubnet),
+                              1 + (node.id.value % kHostsPerSubnet));
+    }
   }
 }
 
 /// The directories of its nodes are relative paths.
-ClusterConfig make_local_config(const fs::path& directory, const InitOptions& options) {
-  ClusterConfig config{.directory = directory,
-                       .cluster_id = generate_random_hex(kClusterIdBytes),
+ClusterConfig make_local_config(const InitOptions& options) {
+  ClusterConfig config{.cluster_id = generate_cluster_id(),
                        .decode_us = options.decode_us,
                        .split_player_cores = true};
   Rig& rig = config.rig;
@@ -70,22 +72,32 @@ ClusterConfig make_local_config(const fs::path& directory, const InitOptions& op
   for (std::size_t index = 0; index < options.surface_count; ++index) {
     rig.surfaces.push_back({fmt::format("surface-{}", index)});
   }
-  const std::uint64_t divisor = options.asset_count * kMediaFrameBytes;
-  const auto frame_count = static_cast<std::int64_t>((options.media_bytes + divisor - 1) / divisor);
-  for (std::size_t index = 0; index < options.asset_count; ++index) {
-    rig.assets.push_back(
-        {fmt::format("asset-{}", index), std::max(frame_count, kMinSampleFrameCount)});
-  }
   for (NodeId node; node.value < rig.get_node_count(); ++node) {
     config.nodes.push_back(make_default_node(rig, node));
   }
-  assign_loopback_hosts(config.nodes);
+  for (std::size_t index = 0; index < options.spare_count; ++index) {
+    config.spares.push_back(make_default_spare(config, fmt::format("spare-{}", index)));
+  }
+  assign_loopback_hosts(config);
+  return config;
+}
+
+ClusterConfig make_config(const fs::path& directory, const InitOptions& options) {
+  ClusterConfig config = options.layout ? *options.layout : make_local_config(options);
+  config.directory = directory;
+  const std::uint64_t divisor = options.asset_count * kMediaFrameBytes;
+  const auto frame_count = static_cast<std::int64_t>((options.media_bytes + divisor - 1) / divisor);
+  for (std::size_t index = 0; index < options.asset_count; ++index) {
+    config.rig.assets.push_back(
+        {fmt::format("asset-{}", index), std::max(frame_count, kMinSampleFrameCount)});
+  }
   return config;
 }
 
 /// Writes the media once, and gives the other players hard links to it.
 void write_media(const ClusterConfig& config) {
-  const auto players = config.rig.list_nodes(Role::kPlayer);
+  auto players = config.rig.list_nodes(Role::kPlayer);
+  for (const NodeConfig& spare : config.spares) players.push_back(spare.id);
   const fs::path source = config.directory / config.get_node(players.front()).media_directory;
   write_manifest_file(config.directory, write_sample_media(config.rig.assets, config.rig.frame_rate,
                                                            config.get_chunk_table_path(), source));
@@ -149,7 +161,7 @@ Result<> create_cluster(const fs::path& directory, const InitOptions& options) {
     rollback.dismiss();
     return make_error("another process is initializing {}", directory.string());
   }
-  const ClusterConfig config = make_local_config(directory, options);
+  const ClusterConfig config = make_config(directory, options);
   const std::uint64_t media_bytes =
       options.asset_count * config.rig.assets[0].frame_count * kMediaFrameBytes;
   if (const auto available = fs::space(directory).available; media_bytes > available) {
@@ -166,6 +178,10 @@ Result<> create_cluster(const fs::path& directory, const InitOptions& options) {
 }
 
 }  // namespace
+
+std::string generate_cluster_id() {
+  return generate_random_hex(kClusterIdBytes);
+}
 
 Result<ClusterConfig> initialize_cluster(const fs::path& directory, const InitOptions& options) {
   if (const auto result = validate_options(options); !result) return tl::unexpected(result.error());

@@ -6,6 +6,7 @@
 
 #include "config/cluster_config.h"
 #include "config/cluster_file.h"
+#include "model/show.h"
 
 namespace cuelock {
 
@@ -24,7 +25,14 @@ struct InitOptions {
   std::optional<std::int64_t> lead_frames;
   std::int64_t render_window_us = 0;
   std::int64_t decode_us = kDefaultDecodeUs;
+  std::size_t spare_count = 0;
+  /// The settings, surfaces and hosts of a rig file, in place of those above.
+  std::optional<ClusterConfig> layout;
+  /// For the sample show.
+  std::vector<SurfaceGroup> surface_groups;
 };
+
+[[nodiscard]] std::string generate_cluster_id();
 
 /// Creates a cluster whose nodes all run on this machine, and returns its loaded configuration.
 /// `directory` must be missing or empty, and is left that way on failure.

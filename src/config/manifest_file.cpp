@@ -12,7 +12,6 @@
 namespace cuelock {
 namespace {
 
-constexpr std::string_view kFileName = "manifest.toml";
 constexpr std::int64_t kFormatVersion = 2;
 
 MediaAsset read_asset(const TableReader& table) {
@@ -65,7 +64,7 @@ Result<Manifest> read_manifest_file(const std::filesystem::path& directory) {
       root.reject_key("media_version", "does not match this file, which was edited or is corrupt");
     }
   };
-  return read_toml_file(directory / kFileName, kFormatVersion, read_root).map([&] {
+  return read_toml_file(directory / kManifestFileName, kFormatVersion, read_root).map([&] {
     return std::move(manifest);
   });
 }
@@ -77,7 +76,7 @@ void write_manifest_file(const std::filesystem::path& directory, const Manifest&
       kFormatVersion, format_media_version(manifest.compute_version()), manifest.chunk_table_hash,
       format_frame_rate(manifest.frame_rate));
   for (const MediaAsset& asset : manifest.assets) text += format_asset(asset);
-  write_file(directory / kFileName, text);
+  write_file(directory / kManifestFileName, text);
 }
 
 }  // namespace cuelock

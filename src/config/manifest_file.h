@@ -7,6 +7,8 @@
 
 namespace cuelock {
 
+inline constexpr std::string_view kManifestFileName = "manifest.toml";
+
 /// Reads `directory`/manifest.toml, but not the chunk table.
 [[nodiscard]] Result<Manifest> read_manifest_file(const std::filesystem::path& directory);
 /// Throws std::system_error.

@@ -13,6 +13,7 @@ namespace cuelock {
 namespace {
 
 constexpr std::string_view kKeyFileName = "cluster.key";
+constexpr std::string_view kMaintenanceKeyFileName = "maintenance.key";
 constexpr std::string_view kOperatorTokenFileName = "operator.token";
 constexpr std::string_view kViewerTokenFileName = "viewer.token";
 constexpr std::size_t kMinSecretBytes = 16;
@@ -44,6 +45,28 @@ Result<ClusterKey> read_key(const std::filesystem::path& path) {
   return key;
 }
 
+/// One-way, so that an operator's machine cannot authenticate as a node.
+ClusterKey derive_maintenance_key(const ClusterKey& cluster_key) {
+  ClusterKey key{};
+  crypto_kdf_derive_from_key(key.data(), key.size(), 1, "maintain", cluster_key.data());
+  return key;
+}
+
+Result<> read_secret_file(ClusterConfig& config, std::string_view name) {
+  const auto path = config.directory / name;
+  if (name == kKeyFileName) {
+    return read_key(path).map([&](const ClusterKey& key) {
+      config.cluster_key = key;
+      config.maintenance_key = derive_maintenance_key(key);
+    });
+  }
+  if (name == kMaintenanceKeyFileName) {
+    return read_key(path).map([&](const ClusterKey& key) { config.maintenance_key = key; });
+  }
+  auto& token = name == kOperatorTokenFileName ? config.operator_token : config.viewer_token;
+  return read_secret(path).map([&](const std::string& text) { token = text; });
+}
+
 }  // namespace
 
 std::string generate_random_hex(std::size_t byte_count) {
@@ -59,20 +82,52 @@ void generate_secrets(const std::filesystem::path& directory) {
   }
 }
 
+void write_secrets(const ClusterConfig& source, DirectoryProfile profile,
+                   const std::filesystem::path& directory) {
+  const std::map<std::string_view, std::string> secrets{
+      {kKeyFileName, fmt::format("{:02x}", fmt::join(source.cluster_key, ""))},
+      {kMaintenanceKeyFileName, fmt::format("{:02x}", fmt::join(source.maintenance_key, ""))},
+      {kOperatorTokenFileName, source.operator_token},
+      {kViewerTokenFileName, source.viewer_token}};
+  for (const auto name : list_secret_files(profile)) {
+    write_file(directory / name, secrets.at(name), kPrivateFileMode);
+  }
+}
+
+std::vector<std::string_view> list_secret_files(DirectoryProfile profile) {
+  switch (profile) {
+    case DirectoryProfile::kComplete:
+      return {kKeyFileName, kOperatorTokenFileName, kViewerTokenFileName};
+    case DirectoryProfile::kPlayer:
+      return {kKeyFileName};
+    case DirectoryProfile::kOperator:
+      return {kMaintenanceKeyFileName, kOperatorTokenFileName, kViewerTokenFileName};
+    case DirectoryProfile::kArchive:
+      break;
+  }
+  return {};
+}
+
+std::vector<std::string> list_exposed_secrets(const ClusterConfig& config) {
+  using std::filesystem::perms;
+  std::vector<std::string> paths;
+  for (const auto name : list_secret_files(config.profile)) {
+    const auto path = config.directory / name;
+    if ((status(path).permissions() & (perms::group_all | perms::others_all)) != perms::none) {
+      paths.push_back(path);
+    }
+  }
+  return paths;
+}
+
 Result<> read_secrets(ClusterConfig& config) {
-  const auto key = read_key(config.directory / kKeyFileName);
-  if (!key) return tl::unexpected(key.error());
-  const auto operator_token = read_secret(config.directory / kOperatorTokenFileName);
-  if (!operator_token) return tl::unexpected(operator_token.error());
-  const auto viewer_token = read_secret(config.directory / kViewerTokenFileName);
-  if (!viewer_token) return tl::unexpected(viewer_token.error());
-  if (*operator_token == *viewer_token) {
+  for (const auto name : list_secret_files(config.profile)) {
+    if (auto result = read_secret_file(config, name); !result) return result;
+  }
+  if (!config.operator_token.empty() && config.operator_token == config.viewer_token) {
     return make_error("{} must differ from {}", (config.directory / kViewerTokenFileName).string(),
                       kOperatorTokenFileName);
   }
-  config.cluster_key = *key;
-  config.operator_token = *operator_token;
-  config.viewer_token = *viewer_token;
   return {};
 }
 

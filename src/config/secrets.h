@@ -13,7 +13,15 @@ namespace cuelock {
 /// Writes a new cluster key and tokens that only their owner can read. Throws std::system_error.
 void generate_secrets(const std::filesystem::path& directory);
 
-/// Reads the key and the tokens from `config.directory` into `config`.
+/// Writes those secrets of `source` that `profile` needs. Throws std::system_error.
+void write_secrets(const ClusterConfig& source, DirectoryProfile profile,
+                   const std::filesystem::path& directory);
+
+[[nodiscard]] std::vector<std::string_view> list_secret_files(DirectoryProfile profile);
+/// The paths of the secrets that other users than their owner may access.
+[[nodiscard]] std::vector<std::string> list_exposed_secrets(const ClusterConfig& config);
+
+/// Reads the secrets of `config.profile` from `config.directory` into `config`.
 [[nodiscard]] Result<> read_secrets(ClusterConfig& config);
 
 }  // namespace cuelock

@@ -80,15 +80,28 @@ std::string TableReader::get_string(std::string_view key,
   return value;
 }
 
+std::vector<std::string> TableReader::list_names(std::size_t max_count) const {
+  std::vector<std::string> names = list_keys();
+  if (names.size() > max_count) {
+    reject_key(names.back(), fmt::format("exceeds the limit of {} entries", max_count));
+  }
+  for (const std::string& name : names) check_name(name, name);
+  return names;
+}
+
 std::string TableReader::get_name(std::string_view key) const {
   std::string name = get_string(key);
-  if (name.size() > kMaxNameBytes || name.starts_with('-') ||
+  check_name(key, name);
+  return name;
+}
+
+void TableReader::check_name(std::string_view key, std::string_view name) const {
+  if (name.empty() || name.size() > kMaxNameBytes || name.starts_with('-') ||
       !std::ranges::all_of(name, is_name_character)) {
     reject_key(key, fmt::format("is {:?}; it must have at most {} ASCII letters, digits, '-' or "
                                 "'_', and not start with '-'",
                                 name, kMaxNameBytes));
   }
-  return name;
 }
 
 std::string TableReader::get_text(std::string_view key) const {

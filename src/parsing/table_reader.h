@@ -31,6 +31,9 @@ class TableReader {
   /// Call this before reading values, so that a misspelled key is not reported as a missing one.
   void reject_unknown_keys(const std::vector<std::string_view>& known_keys) const;
   [[nodiscard]] std::vector<std::string> list_keys() const;
+  /// The keys, of which there may be `max_count`. Each must be valid for `get_name`.
+  [[nodiscard]] std::vector<std::string> list_names(std::size_t max_count) const;
+  [[nodiscard]] const toml::table& get_toml_table() const { return *table_; }
   [[nodiscard]] bool contains(std::string_view key) const { return table_->contains(key); }
 
   [[nodiscard]] std::int64_t get_integer(std::string_view key, IntegerRange range,
@@ -65,6 +68,7 @@ class TableReader {
   [[noreturn]] void reject_key(std::string_view key, std::string_view problem) const;
 
  private:
+  void check_name(std::string_view key, std::string_view name) const;
   template <typename Type>
   [[nodiscard]] const auto& get_node(std::string_view key, std::string_view type_name) const;
 

@@ -13,18 +13,6 @@ namespace {
 constexpr int kFormatVersion = 1;
 constexpr std::size_t kMaxIdentityBytes = 1U << 20U;
 
-std::string format_settings(const ClusterConfig& config) {
-  const Rig& rig = config.rig;
-  auto text = fmt::format(
-      "version = {}\ncluster_id = {}\nvoter_count = {}\nframe_rate = {}\nsurface_count = {}\n",
-      kFormatVersion, config.cluster_id, rig.voter_count, format_frame_rate(rig.frame_rate),
-      rig.surfaces.size());
-  for (std::size_t index = 0; index < rig.surfaces.size(); ++index) {
-    text += fmt::format("surfaces[{}].name = {}\n", index, rig.surfaces[index].name);
-  }
-  return text;
-}
-
 std::string prepend_hash(std::string_view settings) {
   return fmt::format("{:016x}\n{}", hash_bytes(settings), settings);
 }
@@ -58,10 +46,22 @@ Result<> compare_settings(const std::string& stored, const std::string& configur
 
 }  // namespace
 
+std::string format_identity(const ClusterConfig& config) {
+  const Rig& rig = config.rig;
+  auto text = fmt::format(
+      "version = {}\ncluster_id = {}\nvoter_count = {}\nframe_rate = {}\nsurface_count = {}\n",
+      kFormatVersion, config.cluster_id, rig.voter_count, format_frame_rate(rig.frame_rate),
+      rig.surfaces.size());
+  for (std::size_t index = 0; index < rig.surfaces.size(); ++index) {
+    text += fmt::format("surfaces[{}].name = {}\n", index, rig.surfaces[index].name);
+  }
+  return text;
+}
+
 Result<> claim_data_directory(const ClusterConfig& config, const NodeConfig& node) {
   if (node.role == Role::kPlayer) return {};
   const auto path = node.data_directory / kIdentityFileName;
-  const auto settings = format_settings(config);
+  const auto settings = format_identity(config);
   if (const auto stored = read_settings(path)) {
     return compare_settings(*stored, settings, node.data_directory);
   }

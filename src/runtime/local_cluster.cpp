@@ -8,6 +8,7 @@
 #include <future>
 
 #include "base/invariant.h"
+#include "config/endpoints.h"
 #include "runtime/child_process.h"
 #include "system/clock.h"
 
@@ -18,8 +19,8 @@ namespace {
 constexpr Duration kTerminationTimeout = 10s;
 
 std::vector<NodeId> list_all_nodes(const ClusterConfig& config) {
-  std::vector<NodeId> nodes(config.nodes.size());
-  std::ranges::transform(config.nodes, nodes.begin(), &NodeConfig::id);
+  std::vector<NodeId> nodes;
+  std::ranges::transform(list_endpoints(config), std::back_inserter(nodes), &NodeConfig::id);
   return nodes;
 }
 
@@ -31,7 +32,9 @@ std::string describe_exit(int wait_status) {
 }  // namespace
 
 LocalCluster::LocalCluster(ClusterConfig config, LocalClusterOptions options)
-    : config_(std::move(config)), options_(std::move(options)), pids_(config_.nodes.size()) {}
+    : config_(std::move(config)),
+      options_(std::move(options)),
+      pids_(config_.nodes.size() + config_.spares.size()) {}
 
 LocalCluster::~LocalCluster() {
   try {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "config/endpoints.h"
+
 namespace cuelock {
 
 PeerNetwork make_peer_network(const ClusterConfig& config, NodeId player,
@@ -10,9 +12,12 @@ PeerNetwork make_peer_network(const ClusterConfig& config, NodeId player,
   auto players = rig.list_nodes(Role::kPlayer);
   std::ranges::rotate(players,
                       std::ranges::find(players, rig.get_player(rig.get_surface(player), 0)));
-  PeerNetwork network{.local_address = addresses[player.value], .key = config.cluster_key};
+  // Any spare may become a player. Until then it refuses connections.
+  for (const NodeConfig& spare : config.spares) players.push_back(spare.id);
+  const NodeId endpoint = get_assigned_endpoint(config, config.hosts, player);
+  PeerNetwork network{.local_address = addresses[endpoint.value], .key = config.cluster_key};
   for (const NodeId peer : players) {
-    if (peer != player) network.peers.push_back(addresses[peer.value]);
+    if (peer != endpoint) network.peers.push_back(addresses[peer.value]);
   }
   return network;
 }

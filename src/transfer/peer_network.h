@@ -15,7 +15,7 @@ struct PeerNetwork {
 };
 
 /// Prefers the partner, then the players after `player`, so that recovering players spread their
-/// load. `addresses` is indexed by NodeId.
+/// load. `addresses` has those of `list_endpoints`.
 [[nodiscard]] PeerNetwork make_peer_network(const ClusterConfig& config, NodeId player,
                                             std::span<const sockaddr_in> addresses);
 

@@ -1,0 +1,106 @@
+#include "config/endpoints.h"
+
+#include <algorithm>
+
+#include "parsing/table_reader.h"
+#include "system/files.h"
+
+namespace cuelock {
+namespace {
+
+constexpr std::string_view kFileName = "replacements.toml";
+constexpr std::int64_t kFormatVersion = 1;
+
+void move_node(const ClusterConfig& config, const NodeConfig& endpoint, std::int64_t generation,
+               NodeConfig& node) {
+  node.host = endpoint.host;
+  node.cluster_port = endpoint.cluster_port;
+  if (node.http_port != 0) node.http_port = endpoint.http_port;
+  if (node.osc_port != 0) node.osc_port = endpoint.osc_port;
+  if (!node.media_directory.empty()) node.media_directory = endpoint.media_directory;
+  // Each generation starts empty. A disk and marker of an earlier one would look valid, although
+  // another host has voted under this name since.
+  const std::string storage_name = fmt::format("{}.{}", node.name, generation);
+  node.data_directory = endpoint.data_directory / storage_name;
+  if (!node.marker_path.empty()) node.marker_path = config.get_marker_path(storage_name);
+}
+
+}  // namespace
+
+const NodeConfig& get_endpoint(const ClusterConfig& config, NodeId endpoint) {
+  const auto replaced = config.replaced_nodes.find(endpoint);
+  return replaced == config.replaced_nodes.end() ? config.get_node(endpoint) : replaced->second;
+}
+
+std::vector<NodeConfig> list_endpoints(const ClusterConfig& config) {
+  std::vector<NodeConfig> endpoints;
+  for (NodeId id; id.value < config.nodes.size() + config.spares.size(); ++id) {
+    endpoints.push_back(get_endpoint(config, id));
+  }
+  return endpoints;
+}
+
+std::optional<NodeConfig> find_endpoint(const ClusterConfig& config, std::string_view name) {
+  const auto endpoints = list_endpoints(config);
+  const auto match = std::ranges::find(endpoints, name, &NodeConfig::name);
+  return match == endpoints.end() ? std::nullopt : std::optional(*match);
+}
+
+NodeId get_assigned_endpoint(const ClusterConfig& config, const HostTable& hosts, NodeId node) {
+  const auto spare =
+      std::ranges::find(config.spares, hosts.get_assignment(node).spare, &NodeConfig::name);
+  return spare == config.spares.end() ? node : spare->id;
+}
+
+std::optional<NodeId> find_assigned_node(const ClusterConfig& config, const HostTable& hosts,
+                                         NodeId endpoint) {
+  if (endpoint.value >= config.nodes.size()) return hosts.find_node(config.get_node(endpoint).name);
+  return hosts.get_assignment(endpoint).spare.empty() ? std::optional(endpoint) : std::nullopt;
+}
+
+void apply_host_table(ClusterConfig& config, const HostTable& hosts) {
+  const auto endpoints = list_endpoints(config);
+  for (const auto& [id, node] : std::exchange(config.replaced_nodes, {})) {
+    config.nodes[id.value] = node;
+  }
+  config.hosts = hosts;
+  for (const auto& [id, generation, spare] : hosts.list_assignments()) {
+    config.replaced_nodes[id] = endpoints.at(id.value);
+    move_node(config, endpoints[get_assigned_endpoint(config, hosts, id).value], generation,
+              config.nodes.at(id.value));
+  }
+}
+
+Result<HostTable> read_replacements_file(const ClusterConfig& config) {
+  const auto path = config.directory / kFileName;
+  HostTable hosts;
+  if (!std::filesystem::exists(path)) return hosts;
+  const auto read_root = [&](const TableReader& root) {
+    root.reject_unknown_keys({"version", "nodes"});
+    for (const TableReader& table : root.get_tables("nodes", config.nodes.size())) {
+      table.reject_unknown_keys({"name", "generation", "spare"});
+      const auto node = config.find_node(table.get_string("name"));
+      if (!node) table.reject_key("name", "is not a node of this cluster");
+      hosts.merge_assignment({*node, table.get_integer("generation", {1, kMaxHostGeneration}),
+                              table.get_text("spare")});
+    }
+  };
+  return read_toml_file(path, kFormatVersion, read_root).map([&] { return hosts; });
+}
+
+void update_replacements_file(const ClusterConfig& config, const HostTable& hosts) {
+  HostTable stored = read_replacements_file(config).value_or(HostTable());
+  const auto stored_revision = stored.get_revision();
+  stored.merge_assignments(hosts.list_assignments());
+  if (stored.get_revision() == stored_revision) return;
+  std::string text = fmt::format(
+      "# A copy of what the cue log says. Change it with `cuelock replace`.\nversion = {}\n",
+      kFormatVersion);
+  for (const auto& [node, generation, spare] : stored.list_assignments()) {
+    text += fmt::format("\n[[nodes]]\nname = {:?}\ngeneration = {}\nspare = {:?}\n",
+                        config.get_node(node).name, generation, spare);
+  }
+  write_file(config.directory / kFileName, text);
+}
+
+}  // namespace cuelock

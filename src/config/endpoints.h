@@ -1,0 +1,31 @@
+#pragma once
+
+// An endpoint is a node or a spare as cluster.toml describes it: a host, ports and directories. It
+// has one process, which runs the node that the HostTable assigns to it, or else is idle.
+
+#include "config/cluster_config.h"
+
+namespace cuelock {
+
+[[nodiscard]] const NodeConfig& get_endpoint(const ClusterConfig& config, NodeId endpoint);
+/// The nodes and then the spares, indexed by their ids.
+[[nodiscard]] std::vector<NodeConfig> list_endpoints(const ClusterConfig& config);
+[[nodiscard]] std::optional<NodeConfig> find_endpoint(const ClusterConfig& config,
+                                                      std::string_view name);
+
+/// The id of the endpoint that runs `node`; its own if `config` lacks the assigned spare.
+[[nodiscard]] NodeId get_assigned_endpoint(const ClusterConfig& config, const HostTable& hosts,
+                                           NodeId node);
+/// Unset if `endpoint` is idle.
+[[nodiscard]] std::optional<NodeId> find_assigned_node(const ClusterConfig& config,
+                                                       const HostTable& hosts, NodeId endpoint);
+
+/// Sets `config.hosts`, and gives each node the address and the directories of its endpoint.
+void apply_host_table(ClusterConfig& config, const HostTable& hosts);
+
+/// replacements.toml caches the HostTable. A missing or old file only delays a node.
+[[nodiscard]] Result<HostTable> read_replacements_file(const ClusterConfig& config);
+/// Merges `hosts` into that file. Throws std::system_error.
+void update_replacements_file(const ClusterConfig& config, const HostTable& hosts);
+
+}  // namespace cuelock
