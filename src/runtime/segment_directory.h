@@ -15,6 +15,7 @@ class SegmentDirectory final : public SegmentReader {
       : data_directory_(std::move(data_directory)) {}
 
   [[nodiscard]] std::filesystem::path get_path(SegmentNumber number) const;
+  [[nodiscard]] std::set<SegmentNumber> list_segments(SegmentNumber minimum) const;
   /// A missing directory has no segments.
   [[nodiscard]] Result<std::optional<Segment>> read_next_segment(
       SegmentNumber minimum) const override;
@@ -28,8 +29,6 @@ class SegmentDirectory final : public SegmentReader {
   void remove_temporary_files() const;
 
  private:
-  [[nodiscard]] std::set<SegmentNumber> list_segments(SegmentNumber minimum) const;
-
   std::filesystem::path data_directory_;
 };
 

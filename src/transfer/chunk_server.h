@@ -1,10 +1,8 @@
 #pragma once
 
-#include <thread>
-
 #include "media/host_budget.h"
 #include "media/media_library.h"
-#include "transfer/connection.h"
+#include "transfer/connection_acceptor.h"
 #include "transfer/peer_network.h"
 
 namespace cuelock {
@@ -13,24 +11,19 @@ namespace cuelock {
 /// verifies every chunk immediately before it sends it.
 class ChunkServer {
  public:
-  /// Further connections are closed at once, and their clients try another peer.
-  static constexpr std::size_t kMaxConnectionCount = 8;
-
   /// Throws std::system_error if it cannot listen.
   ChunkServer(const PeerNetwork& network, const MediaLibrary& library, RateLimiter limiter);
-  ~ChunkServer() { stop_.request_stop(); }
 
  private:
-  void accept_connections();
-  void serve_connection(FileDescriptor socket);
-  void serve_request(Connection& connection, const ChunkRequest& request, ExtentBuffer& buffer);
+  [[nodiscard]] bool is_peer(in_addr source) const;
+  void serve_connection(Connection connection, const StopSignal& stop);
+  void serve_request(Connection& connection, const ChunkRequest& request, ExtentBuffer& buffer,
+                     const StopSignal& stop);
 
   const PeerNetwork& network_;
   const MediaLibrary& library_;
   const RateLimiter limiter_;
-  FileDescriptor listener_;
-  StopSignal stop_;
-  std::jthread acceptor_;
+  ConnectionAcceptor acceptor_;
 };
 
 }  // namespace cuelock
