@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <regex>
 #include <thread>
 
 #include "runtime/scheduling.h"
@@ -17,13 +16,17 @@
 namespace cuelock {
 namespace {
 
-constexpr std::string_view kFramesDirectoryName = "frames";
+/// Rotation removes one part at a time, and so keeps most of the budget in use.
+constexpr std::uint64_t kMinPartCount = 16;
+constexpr std::uint64_t kMaxPartBytes = 64U << 20U;
 
-/// One run's file. Every step is retried with the next tick, including the creation of the file.
+/// One run's files. Every step is retried with the next tick, including the creation of a file.
 class FrameLogFile {
  public:
-  explicit FrameLogFile(std::filesystem::path data_directory)
-      : data_directory_(std::move(data_directory)) {}
+  FrameLogFile(std::filesystem::path data_directory, std::uint64_t budget_bytes)
+      : data_directory_(std::move(data_directory)),
+        budget_bytes_(budget_bytes),
+        part_bytes_(std::min(budget_bytes / kMinPartCount, kMaxPartBytes)) {}
 
   /// Returns false if the tick was dropped.
   bool append_tick(RecordedTick recorded) {
@@ -47,21 +50,33 @@ class FrameLogFile {
   }
 
  private:
-  void create_file() {
-    const auto directory = data_directory_ / kFramesDirectoryName;
-    std::filesystem::create_directories(directory);
+  [[nodiscard]] FrameLogId get_next_id() const {
+    if (file_.is_open()) return {id_.run_number, id_.part_number + 1};
     const auto paths = list_frame_logs(data_directory_);
-    const auto run_number = paths.empty() ? 1 : std::stol(paths.back().stem()) + 1;
-    file_ =
-        open_file(directory / fmt::format("{:08}.frames", run_number), O_WRONLY | O_CREAT | O_EXCL);
+    const auto last = paths.empty() ? read_last_rotated_part(data_directory_)
+                                    : parse_frame_log_path(paths.back());
+    return {last.value_or(FrameLogId()).run_number + 1, 0};
+  }
+
+  void create_file() {
+    std::filesystem::create_directories(data_directory_ / kFramesDirectoryName);
+    const FrameLogId id = get_next_id();
+    // Otherwise a power loss could leave a gap in the middle of a run.
+    sync_file();
+    // A part exceeds `part_bytes_` by less than one tick.
+    rotate_frame_logs(data_directory_, budget_bytes_ - (2 * part_bytes_));
+    file_ = open_file(get_frame_log_path(data_directory_, id), O_WRONLY | O_CREAT | O_EXCL);
+    id_ = id;
+    file_bytes_ = 0;
+    context_ = {};
   }
 
   void write_block(const RecordedTick& recorded) {
-    if (!file_.is_open()) create_file();
     // A failed write may have left a part of its block.
-    if (dropped_count_ > 0) {
+    if (file_.is_open() && dropped_count_ > 0) {
       check_system_call(::ftruncate(file_.get(), static_cast<off_t>(file_bytes_)), "ftruncate");
     }
+    if (!file_.is_open() || file_bytes_ >= part_bytes_) create_file();
     std::string bytes = file_bytes_ == 0 ? make_frame_log_header() : "";
     encode_tick(recorded, context_, bytes);
     write_at(file_, file_bytes_, bytes);
@@ -69,6 +84,9 @@ class FrameLogFile {
   }
 
   std::filesystem::path data_directory_;
+  std::uint64_t budget_bytes_;
+  std::uint64_t part_bytes_;
+  FrameLogId id_;
   FileDescriptor file_;
   std::uint64_t file_bytes_ = 0;
   FrameLogContext context_;
@@ -81,7 +99,8 @@ class FrameLogFile {
 /// the real-time tick thread.
 class FrameLogWriter::Worker {
  public:
-  explicit Worker(const std::filesystem::path& data_directory) : file_(data_directory) {}
+  Worker(const std::filesystem::path& data_directory, std::uint64_t budget_bytes)
+      : file_(data_directory, budget_bytes) {}
 
   ~Worker() {
     stopping_ = true;
@@ -128,20 +147,9 @@ class FrameLogWriter::Worker {
   std::thread thread_{[this] { write_until_stopped(); }};
 };
 
-std::vector<std::filesystem::path> list_frame_logs(const std::filesystem::path& data_directory) {
-  const auto directory = data_directory / kFramesDirectoryName;
-  if (!std::filesystem::exists(directory)) return {};
-  const std::regex file_name_pattern(R"(\d{8}\.frames)");
-  std::vector<std::filesystem::path> paths;
-  for (const std::filesystem::path& path : std::filesystem::directory_iterator(directory)) {
-    if (std::regex_match(path.filename().string(), file_name_pattern)) paths.push_back(path);
-  }
-  std::ranges::sort(paths);
-  return paths;
-}
-
-FrameLogWriter::FrameLogWriter(const std::filesystem::path& data_directory)
-    : worker_(std::make_unique<Worker>(data_directory)) {}
+FrameLogWriter::FrameLogWriter(const std::filesystem::path& data_directory,
+                               std::uint64_t budget_bytes)
+    : worker_(std::make_unique<Worker>(data_directory, budget_bytes)) {}
 
 FrameLogWriter::~FrameLogWriter() = default;
 

@@ -2,24 +2,22 @@
 
 #include <filesystem>
 #include <memory>
-#include <vector>
 
 #include "model/devices.h"
+#include "runtime/frame_log_directory.h"
 
 namespace cuelock {
 
 /// Ticks that may wait for the disk: 68 s at 60 fps. Further ticks are dropped.
 inline constexpr std::size_t kMaxQueuedTickCount = 4096;
 
-/// The frame logs in the sink's `data_directory`, one per run of the sink, oldest first.
-[[nodiscard]] std::vector<std::filesystem::path> list_frame_logs(
-    const std::filesystem::path& data_directory);
-
 /// Writes a new frame log under `data_directory`/frames from its own low-priority thread. While
 /// the disk fails it drops ticks, and stores their number with the next tick that it can write.
 class FrameLogWriter final : public TickRecorder {
  public:
-  explicit FrameLogWriter(const std::filesystem::path& data_directory);
+  /// It removes the oldest parts, of any run, to keep all frame logs within `budget_bytes`.
+  explicit FrameLogWriter(const std::filesystem::path& data_directory,
+                          std::uint64_t budget_bytes = UINT64_MAX);
   /// Writes and syncs the queued ticks.
   ~FrameLogWriter() override;
 
