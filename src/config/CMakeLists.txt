@@ -1,2 +1,2 @@
 cuelock_add_component(config
-  DEPENDS cuelock_media cuelock_parsing cuelock_storage PkgConfig::sodium)
+  DEPENDS cuelock_media cuelock_showfile cuelock_storage PkgConfig::sodium)

@@ -6,6 +6,7 @@
 #include "config/manifest_file.h"
 #include "config/secrets.h"
 #include "media/sample_media.h"
+#include "showfile/show_file.h"
 #include "storage/log_format.h"
 #include "system/files.h"
 
@@ -110,13 +111,13 @@ void write_media(const ClusterConfig& config) {
   }
 }
 
-void write_data_directories(const ClusterConfig& config) {
+void write_data_directories(const ClusterConfig& config, const Show& show) {
   for (const NodeConfig& node : config.nodes) {
     const fs::path data_directory = config.directory / node.data_directory;
     fs::create_directories(data_directory);
     if (node.role != Role::kVoter) continue;
     fs::create_directory(data_directory / kLogDirectoryName);
-    write_file(get_segment_path(data_directory, 0), make_initial_log_file());
+    write_file(get_segment_path(data_directory, 0), make_initial_log_file(show));
     sync_parent_directory(data_directory / kLogDirectoryName);
     sync_parent_directory(data_directory);
   }
@@ -169,7 +170,9 @@ Result<> create_cluster(const fs::path& directory, const InitOptions& options) {
                       directory.string(), available);
   }
   write_media(config);
-  write_data_directories(config);
+  const Show show = make_sample_show(config.rig);
+  write_file(directory / kShowFileName, format_show(show, config.rig));
+  write_data_directories(config, show);
   generate_secrets(directory);
   // Last, so that no command accepts the directory of an interrupted call.
   write_cluster_file(config);

@@ -151,7 +151,8 @@ std::vector<TableReader> TableReader::get_optional_tables(std::string_view key,
 
 void TableReader::reject_key(std::string_view key, std::string_view problem) const {
   const toml::node* const node = contains(key) ? table_->get(key) : table_;
-  throw toml::parse_error(fmt::format("{}{} {}", prefix_, key, problem).c_str(), node->source());
+  const std::string prefix = key.empty() ? prefix_.substr(0, prefix_.size() - 1) : prefix_;
+  throw toml::parse_error(fmt::format("{}{} {}", prefix, key, problem).c_str(), node->source());
 }
 
 Result<> read_toml_text(std::string_view text, std::string_view source_name, std::int64_t version,

@@ -64,7 +64,15 @@ class TableReader {
     if (!result) reject_key(key, "is invalid: " + result.error().message);
     return *std::move(result);
   }
-  /// Throws "`key` `problem`" with the line of `key`, or that of the table if `key` is absent.
+  void require_success(std::string_view key, const Result<>& result) const {
+    if (!result) reject_key(key, "is invalid: " + result.error().message);
+  }
+  /// The value of `parse(get_text(key), arguments...)`.
+  [[nodiscard]] auto parse_text(std::string_view key, auto parse, auto... arguments) const {
+    return require_value(key, parse(get_text(key), arguments...));
+  }
+  /// Throws "`key` `problem`" with the line of `key`, or that of the table if `key` is absent. An
+  /// empty `key` denotes the table itself.
   [[noreturn]] void reject_key(std::string_view key, std::string_view problem) const;
 
  private:

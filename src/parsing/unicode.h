@@ -1,18 +1,20 @@
 #pragma once
 
-#include <utf8proc.h>
-
-#include <memory>
 #include <string>
+#include <string_view>
+
+#include "base/result.h"
 
 namespace cuelock {
 
 /// Converts to NFC, the form that keyboards produce; macOS stores file names decomposed. Returns
 /// invalid UTF-8 unchanged.
-[[nodiscard]] inline std::string normalize_unicode(const std::string& text) {
-  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> result(
-      utf8proc_NFC(reinterpret_cast<const utf8proc_uint8_t*>(text.c_str())), &std::free);
-  return result ? reinterpret_cast<const char*>(result.get()) : text;
-}
+[[nodiscard]] std::string normalize_unicode(const std::string& text);
+/// The same, and also removes differences of letter case and width.
+[[nodiscard]] std::string fold_case(const std::string& text);
+
+/// Converts to UTF-8 from the iconv `encoding`, or from UTF-16 after its byte-order mark. The error
+/// names the line.
+[[nodiscard]] Result<std::string> decode_text(std::string_view bytes, std::string encoding);
 
 }  // namespace cuelock

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "media/chunk_reader.h"
+#include "showfile/show_file.h"
 #include "storage/log_format.h"
 #include "system/file_size_limit.h"
 #include "system/files.h"
@@ -40,7 +41,7 @@ TEST_F(InitializeClusterTest, CreatesTheRequestedRig) {
   for (const NodeConfig& node : config.nodes) {
     EXPECT_TRUE(fs::is_directory(node.data_directory));
     EXPECT_EQ(read_file(get_segment_path(node.data_directory, 0)).value_or(""),
-              node.role == Role::kVoter ? make_initial_log_file() : "");
+              node.role == Role::kVoter ? make_initial_log_file(make_sample_show(config.rig)) : "");
   }
 }
 

@@ -1,0 +1,85 @@
+#include "showfile/show_names.h"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <set>
+
+#include "parsing/unicode.h"
+
+namespace cuelock {
+
+template <typename Value>
+bool ShowNames::NameMap<Value>::add_name(const std::string& name, Value value) {
+  if (!exact_values_.emplace(name, value).second) return false;
+  const auto [entry, is_unique] = folded_values_.emplace(fold_case(name), value);
+  if (!is_unique) entry->second.reset();
+  return true;
+}
+
+template <typename Value>
+std::optional<Value> ShowNames::NameMap<Value>::find_value(const std::string& name) const {
+  if (const auto entry = exact_values_.find(name); entry != exact_values_.end()) {
+    return entry->second;
+  }
+  const auto entry = folded_values_.find(fold_case(name));
+  return entry == folded_values_.end() ? std::nullopt : entry->second;
+}
+
+ShowNames::ShowNames(const Rig& rig) {
+  surface_sets_.add_name(std::string(kAllSurfacesName), rig.get_all_surfaces());
+  for (SurfaceId id; id.value < rig.surfaces.size(); ++id) {
+    surfaces_.add_name(rig.surfaces[id.value].name, id);
+    surface_sets_.add_name(rig.surfaces[id.value].name, {id});
+  }
+  for (AssetId id; id.value < rig.assets.size(); ++id) {
+    assets_.add_name(rig.assets[id.value].name, id);
+  }
+}
+
+Result<> ShowNames::add_group(const SurfaceGroup& group) {
+  if (surface_sets_.add_name(group.name, group.surfaces)) return {};
+  return make_error("{:?} already names a surface or a group", group.name);
+}
+
+Result<SurfaceSet> ShowNames::find_surfaces(const std::vector<std::string>& names) const {
+  if (names.empty()) return make_error("expected a surface, a group or \"all\"");
+  SurfaceSet surfaces;
+  for (const std::string& name : names) {
+    const auto named = surface_sets_.find_value(name);
+    auto members = named ? *named : find_range(name);
+    if (!members) return members;
+    surfaces = surfaces | *members;
+  }
+  return surfaces;
+}
+
+Result<SurfaceSet> ShowNames::find_range(const std::string& name) const {
+  const std::size_t offset = name.find(kRangeSeparator);
+  if (offset == std::string::npos) {
+    return make_error("{:?} is not a surface, a group or \"all\"", name);
+  }
+  const auto first = surfaces_.find_value(name.substr(0, offset));
+  const auto last = surfaces_.find_value(name.substr(offset + kRangeSeparator.size()));
+  if (!first || !last || *first > *last) {
+    return make_error("the range {:?} must name two surfaces in the order of the rig", name);
+  }
+  SurfaceSet surfaces;
+  for (SurfaceId id = *first; id <= *last; ++id) surfaces.insert(id);
+  return surfaces;
+}
+
+Result<AssetId> ShowNames::find_asset(const std::string& name) const {
+  auto asset = assets_.find_value(name);
+  // Any other suffix, such as ".v2" or ".final", may denote another asset.
+  static const std::set<std::string> kExtensions{".avi", ".jpg", ".m4v", ".mkv", ".mov",
+                                                 ".mp4", ".mxf", ".png", ".webm"};
+  const std::string extension = std::filesystem::path(name).extension();
+  if (!asset && kExtensions.contains(fold_case(extension))) {
+    asset = assets_.find_value(name.substr(0, name.size() - extension.size()));
+  }
+  if (!asset) return make_error("{:?} is not an asset of any staged media version", name);
+  return *asset;
+}
+
+}  // namespace cuelock

@@ -1,0 +1,282 @@
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
+
+#include "showfile/action_fields.h"
+#include "showfile/sheet_columns.h"
+#include "showfile/sheet_readers.h"
+#include "showfile/show_names.h"
+
+namespace cuelock {
+namespace {
+
+using enum SheetColumn;
+
+constexpr std::array kTimingColumns{kTimecode,     kStart,      kPreWait, kContinuation,
+                                    kAutoContinue, kAutoFollow, kPostWait};
+/// A row has an action if it has one of these. A checkbox or a layer may be filled in on every row.
+constexpr std::array kActionColumns{kAction, kSurfaces, kAsset, kPosition, kOpacity};
+
+class SpreadsheetReader {
+ public:
+  SpreadsheetReader(const CsvTable& table, const Rig& rig, const ImportOptions& options)
+      : table_(table), rig_(rig), options_(options), columns_(table), names_(rig) {
+    for (const SurfaceGroup& group : options.base.surface_groups) {
+      if (const auto added = names_.add_group(group); !added)
+        throw SheetError(added.error().message);
+    }
+  }
+
+  SheetContent read_rows() && {
+    const CsvRow& header = table_.rows[table_.header_index];
+    check_marker_unit();
+    for (row_index_ = table_.header_index + 1; row_index_ < table_.rows.size(); ++row_index_) {
+      if (table_.rows[row_index_] == header) continue;
+      if (const auto valid = check_row_length(table_.rows[row_index_], row_index_, header);
+          !valid) {
+        throw SheetError(valid.error().message);
+      }
+      read_row();
+    }
+    finish_cue();
+    for (ListBuilder& list : content_.lists) {
+      if (!columns_.has_column(kAction) && !columns_.has_column(kAsset)) list.copy_base_actions();
+      if (columns_.has_column(kStart)) list.sort_by_trigger();
+    }
+    content_.ignored_headers = columns_.list_ignored_headers();
+    return std::move(content_);
+  }
+
+ private:
+  [[nodiscard]] SheetCell get_cell(SheetColumn column) const {
+    return columns_.get_cell(row_index_, column);
+  }
+
+  /// A cleared checkbox is no value.
+  [[nodiscard]] bool has_value(SheetColumn column) const {
+    const SheetCell cell = get_cell(column);
+    return column == kAutoContinue || column == kAutoFollow ? cell.read_boolean()
+                                                            : !cell.is_empty();
+  }
+
+  [[nodiscard]] bool has_any_value(const auto& columns) const {
+    return std::ranges::any_of(columns, [&](auto column) { return has_value(column); });
+  }
+
+  [[nodiscard]] std::int64_t read_time(SheetColumn column, FrameRate rate) const {
+    return get_cell(column).read_time(rate, columns_.get_unit(column).value_or(TimeUnit::kSeconds));
+  }
+
+  /// Reaper writes seconds with decimals, and both samples and absolute frames as integers.
+  void check_marker_unit() const {
+    std::optional<SheetCell> integer_cell;
+    for (std::size_t index = table_.header_index + 1; index < table_.rows.size(); ++index) {
+      const SheetCell cell = columns_.get_cell(index, kStart);
+      if (cell.get_text().find_first_not_of("0123456789") != std::string_view::npos) return;
+      if (!integer_cell && !cell.is_empty()) integer_cell = cell;
+    }
+    if (integer_cell && !columns_.get_unit(kStart)) {
+      integer_cell->reject_value(
+          "integers may be seconds, frames or samples; export with the ruler in seconds, or name "
+          "the "
+          "column \"Start (s)\"");
+    }
+  }
+
+  void read_row() {
+    const SheetCell number = get_cell(kNumber);
+    if (const auto keyword = normalize_keyword(number.get_text());
+        keyword.ends_with("total") || keyword == "totals") {
+      content_.record_omission("totals", number);
+      return;
+    }
+    const bool has_action = has_any_value(kActionColumns);
+    if (!get_cell(kList).is_empty()) select_list();
+    if (!has_action && !has_any_value(kTimingColumns) && is_heading()) {
+      if (!number.is_empty() || !get_cell(kLabel).is_empty())
+        content_.record_omission("headings", number);
+      return;
+    }
+    const bool repeats_number =
+        cue_ != nullptr &&
+        number.get_text() == columns_.get_cell(cue_row_index_, kNumber).get_text();
+    if (number.is_empty() || (repeats_number && has_action)) {
+      check_continuation_row();
+    } else {
+      read_cue();
+    }
+    if (!has_action) return;
+    if (cue_->actions.size() == kMaxActionCount) {
+      number.reject_value(fmt::format("a cue may have at most {} actions", kMaxActionCount));
+    }
+    cue_->actions.push_back(read_action());
+  }
+
+  void select_list() {
+    ListBuilder* const list = &content_.select_list(get_cell(kList), options_);
+    if (std::exchange(list_, list) != list) finish_cue();
+  }
+
+  /// As a cue, a heading such as "Act 1" or "Encore" would consume a GO.
+  [[nodiscard]] bool is_heading() const {
+    const std::string_view number = get_cell(kNumber).get_text();
+    return get_cell(kNumber).is_empty() ||
+           (get_cell(kLabel).is_empty() &&
+            (number.find(' ') != std::string_view::npos ||
+             number.find_first_of("0123456789") == std::string_view::npos));
+  }
+
+  /// A row that adds an action may repeat the fields of its cue, but not change them.
+  void check_continuation_row() const {
+    if (cue_ == nullptr) get_cell(kNumber).reject_value("the cue number is missing");
+    const auto check_column = [&](SheetColumn column) {
+      const SheetCell cell = get_cell(column);
+      if (!has_value(column) ||
+          cell.get_text() == columns_.get_cell(cue_row_index_, column).get_text())
+        return;
+      cell.reject_value(fmt::format(
+          "this row continues cue {} of row {}, which has another value; give it a cue number of "
+          "its own, or clear the cell",
+          cue_->number, cue_row_index_ + 1));
+    };
+    check_column(kLabel);
+    std::ranges::for_each(kTimingColumns, check_column);
+  }
+
+  void finish_cue() {
+    if (cue_ == nullptr) return;
+    columns_.get_cell(cue_row_index_, kNumber).require_success(validate_show_cue(*cue_, rig_));
+    cue_ = nullptr;
+  }
+
+  void read_cue() {
+    finish_cue();
+    if (list_ == nullptr) select_list();
+    cue_ = &list_->add_cue(get_cell(kNumber));
+    cue_row_index_ = row_index_;
+    cue_->pre_wait_frames = read_time(kPreWait, rig_.frame_rate);
+    cue_->continuation = read_continuation();
+    cue_->post_wait_frames = read_time(kPostWait, rig_.frame_rate);
+    if (cue_->post_wait_frames != 0 && cue_->continuation == Continuation::kNone) {
+      get_cell(kPostWait).reject_value("a post-wait requires an auto-continue or an auto-follow");
+    }
+    cue_->label = get_cell(kLabel).read_label();
+    read_trigger();
+  }
+
+  [[nodiscard]] Continuation read_continuation() const {
+    const SheetCell cell = get_cell(kContinuation);
+    auto continuation = cell.is_empty() ? Continuation::kNone
+                                        : cell.require_value(parse_continuation(cell.get_text()));
+    for (const SheetColumn column : {kAutoContinue, kAutoFollow}) {
+      if (!get_cell(column).read_boolean()) continue;
+      if (continuation != Continuation::kNone) {
+        get_cell(column).reject_value("another column already sets this cue's continuation");
+      }
+      continuation =
+          column == kAutoFollow ? Continuation::kAutoFollow : Continuation::kAutoContinue;
+    }
+    return continuation;
+  }
+
+  void read_trigger() {
+    const bool is_marker = columns_.has_column(kStart);
+    const SheetCell cell = get_cell(is_marker ? kStart : kTimecode);
+    if (cell.is_empty() && is_marker) cell.reject_value("the marker's position is missing");
+    if (cell.is_empty()) return;
+    const std::string_view text = cell.get_text();
+    if (is_marker && std::ranges::count(text, '.') == 2) {
+      cell.reject_value(fmt::format(
+          "{:?} is in measures and beats; export with the ruler in seconds or timecode", text));
+    }
+    const TimecodeRate rate = list_->get_timecode_rate(cell);
+    const bool is_elapsed_time =
+        is_marker && std::ranges::count_if(text, boost::is_any_of(":;")) < 3;
+    list_->set_trigger(*cue_, cell,
+                       is_elapsed_time ? read_time(kStart, get_frame_rate(rate))
+                                       : cell.require_value(parse_trigger(text, rate)));
+  }
+
+  [[nodiscard]] SheetCell get_required_cell(SheetColumn column, std::string_view name) const {
+    const SheetCell cell = get_cell(column);
+    if (!columns_.has_column(column)) {
+      get_cell(kNumber).reject_value(fmt::format("this row's action requires a column {:?}", name));
+    }
+    if (cell.is_empty()) cell.reject_value("this row's action requires a value");
+    return cell;
+  }
+
+  [[nodiscard]] Action read_action() const {
+    Action action;
+    if (!get_cell(kAction).is_empty() || get_cell(kAsset).is_empty()) {
+      const SheetCell cell = get_required_cell(kAction, "Action");
+      action.type = cell.require_value(parse_action_type(cell.get_text()));
+    }
+    action.surfaces = read_surfaces();
+    action.layer = get_cell(kLayer).read_layer();
+    action.loop = get_cell(kLoop).read_boolean();
+    action.position_frames = read_time(kPosition, rig_.frame_rate);
+    action.duration_frames = read_time(kDuration, rig_.frame_rate);
+    if (action.type == ActionType::kPlay) {
+      const SheetCell cell = get_required_cell(kAsset, "Asset");
+      action.asset = cell.require_value(names_.find_asset(std::string(cell.get_text())));
+    } else if (action.type == ActionType::kSeek) {
+      std::ignore = get_required_cell(kPosition, "Position");
+    } else if (action.type == ActionType::kFade) {
+      action.opacity = get_required_cell(kOpacity, "Opacity").read_opacity();
+      std::ignore = get_required_cell(kDuration, "Duration");
+    }
+    reject_unused_values(action);
+    get_cell(action.position_frames == 0 ? kAsset : kPosition)
+        .require_success(validate_actions({action}, rig_));
+    return action;
+  }
+
+  [[nodiscard]] SurfaceSet read_surfaces() const {
+    const SheetCell cell = get_required_cell(kSurfaces, "Surfaces");
+    std::vector<std::string> names;
+    boost::split(names, cell.get_text(), boost::is_any_of(" ,;+|\n"));
+    std::erase(names, "");
+    return cell.require_value(names_.find_surfaces(names));
+  }
+
+  /// The author of a fade time on a `play` row expects a fade, which ignoring it would lose.
+  void reject_unused_values(const Action& action) const {
+    const bool is_play = action.type == ActionType::kPlay;
+    const bool is_fade = action.type == ActionType::kFade;
+    const SheetCell opacity = get_cell(kOpacity);
+    for (const auto& [column, is_unused] :
+         {std::pair{kAsset, !is_play && !get_cell(kAsset).is_empty()},
+          {kLoop, !is_play && action.loop},
+          {kPosition, !is_play && action.type != ActionType::kSeek && action.position_frames != 0},
+          {kOpacity, !is_fade && !opacity.is_empty() && opacity.read_opacity() != kFullOpacity},
+          {kDuration, !is_fade && action.duration_frames != 0}}) {
+      if (!is_unused) continue;
+      get_cell(column).reject_value(fmt::format(
+          "{} does not use this value; clear it, or move it to a row for another action",
+          kActionNames.at(static_cast<std::size_t>(action.type))));
+    }
+  }
+
+  const CsvTable& table_;
+  const Rig& rig_;
+  const ImportOptions& options_;
+  SheetColumns columns_;
+  ShowNames names_;
+  SheetContent content_;
+
+  std::size_t row_index_ = 0;
+  ListBuilder* list_ = nullptr;
+  /// The cue that a row without a number continues, and its first row.
+  ShowCue* cue_ = nullptr;
+  std::size_t cue_row_index_ = 0;
+};
+
+}  // namespace
+
+SheetContent read_spreadsheet(const CsvTable& table, const Rig& rig, const ImportOptions& options) {
+  return SpreadsheetReader(table, rig, options).read_rows();
+}
+
+}  // namespace cuelock
