@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/rehearsal_options.h"
+#include "rehearsal/network_cut.h"
 #include "rehearsal/scenarios.h"
 
 namespace cuelock {
@@ -13,6 +14,9 @@ constexpr std::size_t kMaxBurstCount = 5000;
 constexpr std::size_t kMaxBurstSize = 4000;
 /// The requests and the history of a scenario are in memory.
 constexpr std::size_t kMaxCueCount = 1'000'000;
+constexpr std::int64_t kMaxOfferedCueCount = 5'000'000;
+constexpr std::int64_t kMaxCueRate = 1'000'000;
+constexpr std::int64_t kMaxDurationSeconds = 6h / 1s;
 
 struct BenchOptions {
   RehearsalOptions rehearsal;
@@ -27,10 +31,28 @@ struct ScenarioOutcome {
   std::vector<Figure> figures;
 };
 
-Result<ScenarioOutcome> run_scenario(const Scenario& scenario, RehearsalOptions options,
-                                     const TerminationSignal& termination) {
+RehearsalOptions apply_scenario(const Scenario& scenario, RehearsalOptions options) {
   if (!options.keep_directory.empty()) options.keep_directory /= scenario.name;
   options.recovery = scenario.recovery;
+  options.duration_seconds = options.duration_seconds.value_or(scenario.duration_seconds);
+  options.cue_rate = options.cue_rate.value_or(scenario.cue_rate);
+  return options;
+}
+
+Result<> validate_scenario(const Scenario& scenario, const RehearsalOptions& options) {
+  if (std::filesystem::exists(options.keep_directory)) {
+    return make_error("--keep: {} already exists", options.keep_directory.string());
+  }
+  const auto cue_count = options.cue_rate.value() * options.duration_seconds.value();
+  if (scenario.cue_rate > 0 && cue_count > kMaxOfferedCueCount) {
+    return make_error("--rate times --duration is {} in scenario {}; the limit is {}", cue_count,
+                      scenario.name, kMaxOfferedCueCount);
+  }
+  return {};
+}
+
+Result<ScenarioOutcome> run_scenario(const Scenario& scenario, const RehearsalOptions& options,
+                                     const TerminationSignal& termination) {
   ProgressDisplay progress(stderr);
   progress.print_text(fmt::format("{}: {}", scenario.name, scenario.description));
   try {
@@ -62,19 +84,19 @@ Result<ExitStatus> run_bench(const BenchOptions& options) {
     return make_error("--bursts times --burst-size is {}; the limit is {}", cue_count,
                       kMaxCueCount);
   }
-  const auto scenarios = select_scenarios(options.scenario_names, options.rehearsal.cluster);
+  const auto scenarios = select_scenarios(options.scenario_names, options.rehearsal);
   if (!scenarios) return tl::unexpected(scenarios.error());
   for (const auto& scenario : *scenarios) {
-    const auto directory = options.rehearsal.keep_directory / scenario.name;
-    if (!options.rehearsal.keep_directory.empty() && std::filesystem::exists(directory)) {
-      return make_error("--keep: {} already exists", directory.string());
-    }
+    const auto result = validate_scenario(scenario, apply_scenario(scenario, options.rehearsal));
+    if (!result) return tl::unexpected(result.error());
   }
+  if (std::ranges::any_of(*scenarios, &Scenario::cuts_network)) enter_private_network();
   const TerminationSignal termination;
   std::vector<ScenarioOutcome> outcomes;
   auto status = ExitStatus::kSuccess;
   for (const auto& scenario : *scenarios) {
-    const auto outcome = run_scenario(scenario, options.rehearsal, termination);
+    const auto outcome =
+        run_scenario(scenario, apply_scenario(scenario, options.rehearsal), termination);
     if (!outcome) return tl::unexpected(outcome.error());
     if (outcome->result == "fail" || outcome->result == "error") status = ExitStatus::kFailure;
     outcomes.push_back(*outcome);
@@ -92,7 +114,7 @@ Result<ExitStatus> run_bench(const BenchOptions& options) {
 std::string describe_scenarios() {
   std::string text = "Scenarios:\n";
   for (const auto& scenario : list_scenarios()) {
-    text += fmt::format("{} {:<21}{}\n", scenario.recovery ? '*' : ' ', scenario.name,
+    text += fmt::format("{} {:<21}{}\n", scenario.is_default ? ' ' : '*', scenario.name,
                         scenario.description);
   }
   return text +
@@ -133,8 +155,16 @@ void add_bench_command(CLI::App& program) {
                    "Length of the history in standby_catch_up", kMaxCueCount);
   command
       .add_option("--media-bytes", rehearsal.media_bytes,
-                  "Media size in media_recovery, media_refill and large_manifest")
+                  "Media size in full_show, media_recovery, media_refill and large_manifest")
       ->check(CLI::Range(std::uint64_t{1}, kMaxMediaBytes));
+  command
+      .add_option("--duration", rehearsal.duration_seconds,
+                  "Seconds of full_show, sustained_rate or each phase of console_flood")
+      ->check(CLI::Range(std::int64_t{1}, kMaxDurationSeconds));
+  command
+      .add_option("--rate", rehearsal.cue_rate,
+                  "Cues per second in sustained_rate and console_flood")
+      ->check(CLI::Range(std::int64_t{1}, kMaxCueRate));
   add_rehearsal_options(command, rehearsal);
   add_json_flag(command, options->json);
   command.footer(describe_scenarios());

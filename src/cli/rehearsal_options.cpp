@@ -10,6 +10,10 @@ void add_rehearsal_options(CLI::App& command, RehearsalOptions& options) {
   };
   command.add_option_function<std::string>("--frame-rate", set_frame_rate,
                                            "Frames per second: 60 (default), 50, 60000/1001, ...");
+  command.add_option("--lead-frames", options.cluster.lead_frames, "As for `cuelock init`");
+  command.add_option("--decode-us", options.cluster.decode_us, "As for `cuelock init`");
+  command.add_option("--render-window-us", options.cluster.render_window_us,
+                     "As for `cuelock init`");
   command.add_option("--seed", options.seed, "Seed of the cues and faults (default: a new one)")
       ->check(CLI::Range(std::int64_t{0}, INT64_MAX).description(""));
   command.add_flag("--clock-offsets", options.clock_offsets,

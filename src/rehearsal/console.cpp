@@ -4,9 +4,9 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <boost/json/monotonic_resource.hpp>
 #include <boost/json/serialize.hpp>
 
 #include "base/invariant.h"
@@ -35,6 +35,8 @@ constexpr Duration kRetryTimeout = 10s;
 /// The first retry is immediate. Later delays double, from the minimum to the maximum.
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 64ms;
+/// Bounds the pause for decoding in a stream that always has an unanswered request.
+constexpr std::size_t kMaxDeferredReplyCount = 128;
 
 /// Whether every retry would get the same reply.
 bool is_decided(const Reply& reply) {
@@ -45,13 +47,14 @@ bool is_decided(const Reply& reply) {
 }  // namespace
 
 struct Console::Connection {
-  boost::beast::tcp_stream stream;
+  asio::ip::tcp::socket socket;
   boost::beast::flat_buffer buffer;
 };
 
 struct Console::Exchange {
   /// Its `cues` are those without a decided reply.
   Submission submission;
+  /// Starts each attempt, and then limits its duration.
   asio::steady_timer timer;
   std::string request_bytes;
   LocalTime intended_at;
@@ -60,6 +63,7 @@ struct Console::Exchange {
   // The current attempt.
   NodeId voter;
   LocalTime sent_at;
+  LocalTime replied_at;
   std::unique_ptr<Connection> connection;
   http::response<http::string_body> response;
 };
@@ -68,8 +72,7 @@ Console::Console(const ClusterConfig& config, std::size_t index)
     : config_(config),
       names_(config.rig),
       name_(fmt::format("console-{}", index)),
-      initial_voter_(index % config.rig.voter_count),
-      current_voter_(initial_voter_) {
+      current_voter_(index % config.rig.voter_count) {
   for (const auto voter : config.rig.list_nodes(Role::kVoter)) {
     const auto& node = config.get_node(voter);
     endpoints_.push_back(unwrap_result(resolve_endpoint(node.host, node.http_port)));
@@ -86,9 +89,9 @@ Console::~Console() {
   thread_result_.wait();
 }
 
-void Console::open_connections(std::size_t connection_count) {
-  asio::post(context_, [this] {
-    current_voter_ = initial_voter_;
+void Console::open_connections(std::size_t connection_count, NodeId voter) {
+  asio::post(context_, [this, voter] {
+    current_voter_ = voter;
     idle_connections_.clear();
   });
   std::vector<ExchangePointer> exchanges(connection_count);
@@ -133,7 +136,7 @@ std::string Console::serialize_request(const std::vector<Request>& cues) const {
   for (const auto& cue : cues) array.emplace_back(encode_request(cue, config_.rig));
   const auto body = cues.size() == 1 ? serialize(array.front()) : serialize(array);
   return fmt::format("POST {} {}Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{}",
-                     kCuesPath, header, body.size(), body);
+                     get_request_path(cues.front()), header, body.size(), body);
 }
 
 void Console::schedule_attempt(const ExchangePointer& exchange, LocalTime send_at) {
@@ -148,6 +151,11 @@ void Console::schedule_attempt(const ExchangePointer& exchange, LocalTime send_a
 
 void Console::begin_attempt(const ExchangePointer& exchange) {
   exchange->voter = std::exchange(exchange->submission.first_voter, {}).value_or(current_voter_);
+  ++unanswered_count_;
+  exchange->timer.expires_after(kAttemptTimeout);
+  exchange->timer.async_wait([exchange](error_code error) {
+    if (!error && exchange->connection) exchange->connection->socket.close();
+  });
   if (exchange->voter == current_voter_ && !idle_connections_.empty()) {
     exchange->connection = std::move(idle_connections_.back());
     idle_connections_.pop_back();
@@ -155,12 +163,11 @@ void Console::begin_attempt(const ExchangePointer& exchange) {
     return;
   }
   exchange->sent_at = read_monotonic_clock();
-  exchange->connection = std::make_unique<Connection>(boost::beast::tcp_stream(context_));
-  auto& stream = exchange->connection->stream;
-  stream.socket().open(asio::ip::tcp::v4());
-  stream.socket().set_option(asio::ip::tcp::no_delay(true));
-  stream.expires_after(kAttemptTimeout);
-  stream.async_connect(endpoints_.at(exchange->voter.value), [this, exchange](error_code error) {
+  exchange->connection =
+      std::make_unique<Connection>(asio::ip::tcp::socket(context_, asio::ip::tcp::v4()));
+  auto& socket = exchange->connection->socket;
+  socket.set_option(asio::ip::tcp::no_delay(true));
+  socket.async_connect(endpoints_.at(exchange->voter.value), [this, exchange](error_code error) {
     if (error) {
       finish_attempt(exchange, false);
     } else {
@@ -171,14 +178,13 @@ void Console::begin_attempt(const ExchangePointer& exchange) {
 
 void Console::send_request(const ExchangePointer& exchange) {
   auto& connection = *exchange->connection;
-  connection.stream.expires_after(kAttemptTimeout);
   exchange->sent_at = read_monotonic_clock();
   // The read starts in the handler, that is, after the other writes of a burst. A failed write also
   // fails the read.
-  asio::async_write(connection.stream, asio::buffer(exchange->request_bytes),
+  asio::async_write(connection.socket, asio::buffer(exchange->request_bytes),
                     [this, exchange, &connection](error_code, std::size_t) {
                       exchange->response = {};
-                      http::async_read(connection.stream, connection.buffer, exchange->response,
+                      http::async_read(connection.socket, connection.buffer, exchange->response,
                                        [this, exchange](error_code error, std::size_t) {
                                          finish_attempt(exchange, !error);
                                        });
@@ -186,20 +192,35 @@ void Console::send_request(const ExchangePointer& exchange) {
 }
 
 void Console::finish_attempt(const ExchangePointer& exchange, bool answered) {
+  exchange->replied_at = read_monotonic_clock();
+  exchange->timer.cancel();
   auto& cues = exchange->submission.cues;
-  cues = record_attempts(*exchange, answered);
+  // Status 200 means that a single cue needs no retry. Decoding its reply now would delay the
+  // receive times of the rest of a burst.
+  const bool deferred =
+      answered && cues.size() == 1 && exchange->response.result() == http::status::ok;
+  if (deferred) {
+    deferred_exchanges_.push_back(exchange);
+  } else {
+    cues = record_attempts(*exchange, answered);
+  }
+  const bool needs_retry = !deferred && !cues.empty() && exchange->submission.allows_retry;
   auto connection = std::move(exchange->connection);
   if (exchange->voter == current_voter_) {
-    if (!cues.empty()) {
+    if (needs_retry) {
       current_voter_ = NodeId((current_voter_.value + 1) % endpoints_.size());
       idle_connections_.clear();
-    } else if (answered && exchange->response.keep_alive()) {
+    } else if (answered && exchange->response.keep_alive() && connection->socket.is_open()) {
       idle_connections_.push_back(std::move(connection));
     }
   }
+  if (--unanswered_count_ == 0 || deferred_exchanges_.size() >= kMaxDeferredReplyCount) {
+    decode_deferred_replies();
+  }
+  if (deferred) return;
 
   const auto retry_at = read_monotonic_clock() + exchange->retry_delay;
-  if (cues.empty() || retry_at > exchange->intended_at + kRetryTimeout) {
+  if (!needs_retry || retry_at > exchange->intended_at + kRetryTimeout) {
     --pending_count_;
     return;
   }
@@ -208,9 +229,21 @@ void Console::finish_attempt(const ExchangePointer& exchange, bool answered) {
   schedule_attempt(exchange, retry_at);
 }
 
+void Console::decode_deferred_replies() {
+  const auto exchanges = std::exchange(deferred_exchanges_, {});
+  for (const auto& exchange : exchanges) {
+    if (!record_attempts(*exchange, true).empty()) {
+      throw std::runtime_error("an undecided reply has status 200: " + exchange->response.body());
+    }
+  }
+  pending_count_ -= exchanges.size();
+}
+
 std::vector<Request> Console::record_attempts(Exchange& exchange, bool answered) {
-  const auto replied_at = read_monotonic_clock();
-  const auto json = answered ? unwrap_result(parse_json(exchange.response.body())) : nullptr;
+  if (exchange.submission.cues.empty()) return {};
+  boost::json::monotonic_resource arena;
+  const auto json =
+      answered ? unwrap_result(parse_json(exchange.response.body(), &arena)) : nullptr;
   std::vector<Request> undecided_cues;
   for (std::size_t index = 0; index < exchange.submission.cues.size(); ++index) {
     auto& cue = exchange.submission.cues[index];
@@ -224,7 +257,7 @@ std::vector<Request> Console::record_attempts(Exchange& exchange, bool answered)
                          .voter = exchange.voter,
                          .intended_at = exchange.intended_at,
                          .sent_at = exchange.sent_at,
-                         .replied_at = replied_at,
+                         .replied_at = exchange.replied_at,
                          .reply = std::move(reply)});
   }
   return undecided_cues;

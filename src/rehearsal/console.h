@@ -28,7 +28,7 @@ class Console {
   Console(const ClusterConfig& config, std::size_t index);
   ~Console();
 
-  void open_connections(std::size_t connection_count);
+  void open_connections(std::size_t connection_count, NodeId voter);
   [[nodiscard]] ExchangePointer prepare_exchange(Submission submission);
   void start_exchanges(std::vector<ExchangePointer> exchanges, LocalTime start);
 
@@ -44,13 +44,13 @@ class Console {
   void begin_attempt(const ExchangePointer& exchange);
   void send_request(const ExchangePointer& exchange);
   void finish_attempt(const ExchangePointer& exchange, bool answered);
+  void decode_deferred_replies();
   /// Returns the cues that need a retry.
   [[nodiscard]] std::vector<Request> record_attempts(Exchange& exchange, bool answered);
 
   const ClusterConfig& config_;
   const NameIndex names_;
   const std::string name_;
-  const NodeId initial_voter_;
   std::vector<boost::asio::ip::tcp::endpoint> endpoints_;  ///< Indexed by NodeId.
   std::atomic<std::size_t> pending_count_ = 0;
   std::atomic<std::size_t> acknowledgement_count_ = 0;
@@ -60,6 +60,9 @@ class Console {
   NodeId current_voter_;
   std::vector<std::unique_ptr<Connection>> idle_connections_;  ///< To `current_voter_`.
   std::deque<ClientAttempt> attempts_;
+  std::size_t unanswered_count_ = 0;
+  /// Acknowledged exchanges whose replies are not decoded yet.
+  std::vector<ExchangePointer> deferred_exchanges_;
 
   std::shared_future<void> thread_result_;
 };

@@ -13,6 +13,7 @@ namespace {
 
 /// Time for the consoles to start their timers.
 constexpr Duration kStartDelay = 20ms;
+constexpr Duration kStartDelayPerSubmission = 500ns;
 
 /// A burst needs one connection per request, and the default soft limit is 1,024 descriptors.
 void raise_descriptor_limit() {
@@ -33,19 +34,21 @@ LoadGenerator::LoadGenerator(const ClusterConfig& config, std::size_t console_co
 
 LoadGenerator::~LoadGenerator() = default;
 
-void LoadGenerator::open_connections(std::size_t request_count) {
-  for (const auto& console : consoles_) {
-    console->open_connections((request_count + consoles_.size() - 1) / consoles_.size());
+void LoadGenerator::open_connections(std::size_t request_count, const std::vector<NodeId>& voters) {
+  const auto connection_count = (request_count + consoles_.size() - 1) / consoles_.size();
+  for (std::size_t index = 0; index < consoles_.size(); ++index) {
+    consoles_[index]->open_connections(connection_count, voters.at(index % voters.size()));
   }
 }
 
 LocalTime LoadGenerator::start_load(std::vector<Submission> submissions) {
   std::vector<std::vector<Console::ExchangePointer>> exchanges(consoles_.size());
   for (auto& submission : submissions) {
-    const auto index = submission_count_++ % consoles_.size();
-    exchanges[index].push_back(consoles_[index]->prepare_exchange(std::move(submission)));
+    const auto index = submission.console_index.value_or(submission_count_++ % consoles_.size());
+    exchanges.at(index).push_back(consoles_[index]->prepare_exchange(std::move(submission)));
   }
-  const auto start = read_monotonic_clock() + kStartDelay;
+  const auto start =
+      read_monotonic_clock() + kStartDelay + (std::ssize(submissions) * kStartDelayPerSubmission);
   for (std::size_t index = 0; index < consoles_.size(); ++index) {
     consoles_[index]->start_exchanges(std::move(exchanges[index]), start);
   }

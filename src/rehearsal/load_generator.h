@@ -20,9 +20,9 @@ class LoadGenerator {
   LoadGenerator(const ClusterConfig& config, std::size_t console_count);
   ~LoadGenerator();
 
-  /// Returns each console to its initial voter and starts to open enough connections for
+  /// Assigns the consoles to `voters` in turn, and starts to open enough connections for
   /// `request_count` concurrent requests.
-  void open_connections(std::size_t request_count);
+  void open_connections(std::size_t request_count, const std::vector<NodeId>& voters);
 
   /// Serialises `submissions` and assigns them to the consoles in turn. Returns the time to which
   /// their offsets refer, which is a few milliseconds in the future.

@@ -3,7 +3,7 @@
 #include "rehearsal/errors.h"
 #include "rehearsal/media_arrangement.h"
 #include "rehearsal/phase_comparison.h"
-#include "rehearsal/recovery_scenarios.h"
+#include "rehearsal/scenario_scripts.h"
 #include "system/clock.h"
 
 namespace cuelock {

@@ -143,12 +143,7 @@ LocalTime PhaseComparison::restart_players(const std::vector<NodeId>& players,
   for (const auto player : players) cluster.kill_node(player);
   // This waits for the expiry of every killed player's records.
   rehearsal_.kill_player(players.at(0));
-  for (const auto player : players) {
-    const auto& data_directory = cluster.get_config().get_node(player).data_directory;
-    for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
-      std::filesystem::remove_all(entry);
-    }
-  }
+  for (const auto player : players) rehearsal_.clear_data_directory(player);
   if (before_start) before_start();
 
   const Duration advance(rehearsal_.get_workload().draw_integer(0, kMaxStartAdvance.count()));

@@ -15,7 +15,8 @@ namespace cuelock {
 namespace {
 
 constexpr Duration kPollInterval = 50ms;
-constexpr Duration kHealthTimeout = 30s;
+constexpr Duration kMinHealthTimeout = 30s;
+constexpr Duration kHealthTimeoutPerSurface = 200ms;
 constexpr LoadPattern kWarmUpLoad{.burst_count = 30, .burst_interval = 10ms};
 constexpr Duration kMaxClockOffset = 1000h;
 /// A record is sent one tick early and stays in the status for one tick; the rest is margin.
@@ -92,7 +93,7 @@ void Rehearsal::start_show() {
   reconnect_consoles();
   start_load(kWarmUpLoad);
   for (const auto& attempt : wait_for_replies()) exclude_from_statistics(attempt.request);
-  initial_term_ = wait_until_healthy().term;
+  initial_status_ = wait_until_healthy();
   leader_cpu_ = sink_cpu_ = {};
 }
 
@@ -111,30 +112,42 @@ RehearsalResult Rehearsal::finish_show(const TickObserver& tick_observer) {
   progress_.print_event("Stopping the cluster and verifying every recorded frame");
   cluster_.stop_all_nodes();
 
-  std::vector<TimeInterval> stalls;
-  for (const auto& [start, end] : stall_probe_.list_stalls()) stalls.emplace_back(start, end);
-  write_evidence_files(stalls);
+  for (const auto& [start, end] : stall_probe_.list_stalls()) stalls_.emplace_back(start, end);
+  write_evidence_files();
   const auto sink_offset = clock_offsets_.at(get_rig().get_sink().value);
-  TickSummaries ticks;
   const auto observe_tick = [&](const ClosedTick& tick) {
-    auto& summary = ticks[tick.tick] = summarize_tick(tick, get_rig());
+    auto& summary = ticks_[tick.tick] = summarize_tick(tick, get_rig());
     summary.nominal_start -= sink_offset;
     evidence_.observe_tick(tick.presented_at - sink_offset, tick.records);
     if (tick_observer) tick_observer(tick, summary);
   };
   const auto report =
       unwrap_result(verify_recording(cluster_.get_config(), {.observe_tick = observe_tick}));
+  const auto term_starts =
+      status.term == initial_status_.term
+          ? std::vector<LogIndex>()
+          : read_term_starts(cluster_.get_config(), initial_status_.release_index);
   return {.report = report,
           .strict = options_.strict,
           .missing_evidence = evidence_.list_missing(report),
-          .cues = compute_cue_statistics(history_.attempts, excluded_ids_, ticks, get_rig()),
-          .election_count = status.term - initial_term_,
-          .stall_duration = measure_union(stalls),
+          .cues = compute_cue_statistics(history_.attempts, excluded_ids_, ticks_, get_rig()),
+          .election_count = status.term - initial_status_.term,
+          .spurious_election_costs = list_spurious_election_costs(
+              term_starts, faults_, history_.attempts, ticks_, get_rig()),
+          .duration = (status.show_frame.value() - initial_status_.show_frame.value()) *
+                      get_rig().frame_rate.get_period(),
+          .stall_duration = measure_union(stalls_),
           .real_time_priority = stall_probe_.has_real_time_priority(),
           .player_peak_rss_kb = player_peak_rss_kb,
           .player_cpu_share = read_player_cpu_share(cluster_),
           .leader_cpu_share = leader_cpu_.get_cpu_share(),
           .sink_cpu_share = sink_cpu_.get_cpu_share()};
+}
+
+CueStatistics Rehearsal::compute_statistics(const AttemptPredicate& predicate) const {
+  std::vector<ClientAttempt> attempts;
+  std::ranges::copy_if(history_.attempts, std::back_inserter(attempts), predicate);
+  return compute_cue_statistics(attempts, excluded_ids_, ticks_, get_rig());
 }
 
 TimeInterval Rehearsal::start_load(const LoadPattern& pattern) {
@@ -149,13 +162,20 @@ TimeInterval Rehearsal::start_submissions(std::vector<Submission> submissions) {
 }
 
 std::size_t Rehearsal::run_unrecorded_load(const LoadPattern& pattern) {
-  const auto attempt_count = wait_for_replies().size();
-  const auto initial_count = load_generator_.count_acknowledgements();
-  start_load(pattern);
+  const auto interval = start_load(pattern);
+  return std::ranges::count_if(
+      remove_attempts([&](const auto& attempt) { return interval.contains(attempt.intended_at); }),
+      [](const auto& attempt) { return get_acknowledged_frame(attempt).has_value(); });
+}
+
+std::vector<ClientAttempt> Rehearsal::remove_attempts(const AttemptPredicate& predicate) {
   wait_for_replies();
-  history_.attempts.resize(attempt_count);
-  history_.complete = false;
-  return load_generator_.count_acknowledgements() - initial_count;
+  const auto tail = std::ranges::partition(history_.attempts, std::not_fn(predicate));
+  std::vector<ClientAttempt> removed(std::move_iterator(tail.begin()),
+                                     std::move_iterator(tail.end()));
+  history_.attempts.erase(tail.begin(), tail.end());
+  history_.complete = history_.complete && removed.empty();
+  return removed;
 }
 
 const std::vector<ClientAttempt>& Rehearsal::wait_for_replies() {
@@ -173,8 +193,8 @@ ShowFrame Rehearsal::submit_cue(const Request& cue) {
   throw std::runtime_error(fmt::format("{} was not acknowledged", cue.request_id));
 }
 
-void Rehearsal::reconnect_consoles() {
-  load_generator_.open_connections(options_.burst_size);
+void Rehearsal::reconnect_consoles(const std::vector<NodeId>& voters) {
+  load_generator_.open_connections(options_.burst_size, voters);
   wait_for_replies();
 }
 
@@ -192,17 +212,28 @@ void Rehearsal::sleep_for(Duration duration) {
 }
 
 ClusterStatus Rehearsal::wait_until_healthy() {
-  const auto deadline = read_monotonic_clock() + kHealthTimeout;
+  const auto timeout =
+      kMinHealthTimeout + (std::ssize(get_rig().surfaces) * kHealthTimeoutPerSurface);
+  const auto deadline = read_monotonic_clock() + timeout;
   auto status = check_health();
   for (; !status; status = check_health()) {
     if (read_monotonic_clock() > deadline) {
       throw std::runtime_error(fmt::format("the cluster is not healthy after {} s: {}",
-                                           kHealthTimeout / 1s, status.error().message));
+                                           timeout / 1s, status.error().message));
     }
     sleep_for(kPollInterval);
   }
   leader_ = status->leader.value();
   return *status;
+}
+
+ClusterStatus Rehearsal::expect_election(Term previous_term) {
+  auto status = wait_until_healthy();
+  if (status.term <= previous_term) {
+    evidence_.report_missing(
+        fmt::format("an election after the fault in term {}", previous_term.value));
+  }
+  return status;
 }
 
 ClusterStatus Rehearsal::fetch_sink_status() const {
@@ -224,6 +255,12 @@ std::vector<NodeId> Rehearsal::fetch_standbys() {
   return standbys;
 }
 
+SurfaceId Rehearsal::draw_fault_surface() {
+  const auto surface = workload_.draw_surface();
+  if (surface != exempt_surface_) return surface;
+  return SurfaceId((surface.value + 1) % get_rig().surfaces.size());
+}
+
 void Rehearsal::kill_node_at(NodeId node, LocalTime time) {
   set_thread_priority(Priority::kSink);
   sleep_until(time);
@@ -234,6 +271,13 @@ void Rehearsal::kill_node_at(NodeId node, LocalTime time) {
 void Rehearsal::kill_player(NodeId player) {
   cluster_.kill_node(player);
   sleep_for(kRecordExpiryTicks * get_rig().frame_rate.get_period());
+}
+
+void Rehearsal::clear_data_directory(NodeId node) const {
+  const auto& data_directory = cluster_.get_config().get_node(node).data_directory;
+  for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
+    std::filesystem::remove_all(entry);
+  }
 }
 
 void Rehearsal::poll_cluster() {
@@ -269,6 +313,10 @@ Result<ClusterStatus> Rehearsal::check_health() const {
       return make_error("{} reports ready={}, {} healthy voters and {} standbys",
                         rig.get_node_name(node), status->ready, voter_count, standby_count);
     }
+    // A leader that has just resumed can still report its old term.
+    if (node != rig.get_sink() && !statuses.empty() && status->term != statuses.front().term) {
+      return make_error("the voters report different terms");
+    }
     statuses.push_back(*std::move(status));
   }
   statuses.back().leader = statuses.front().leader;
@@ -276,21 +324,23 @@ Result<ClusterStatus> Rehearsal::check_health() const {
   return statuses.back();
 }
 
-/// The files hold readings of the sink's clock.
-void Rehearsal::write_evidence_files(std::vector<TimeInterval> stalls) const {
-  const auto convert_times = [this](auto&... times) {
-    ((times += clock_offsets_.at(get_rig().get_sink().value)), ...);
-  };
-  auto history = history_;
-  for (auto& attempt : history.attempts) {
-    convert_times(attempt.intended_at, attempt.sent_at, attempt.replied_at);
+void Rehearsal::shift_evidence_times(Duration offset) {
+  const auto shift_times = [=](auto&... times) { ((times += offset), ...); };
+  for (auto& attempt : history_.attempts) {
+    shift_times(attempt.intended_at, attempt.sent_at, attempt.replied_at);
   }
-  for (auto& [voters, interval] : history.cut_offs) convert_times(interval.start, interval.end);
-  for (auto& stall : stalls) convert_times(stall.start, stall.end);
+  for (auto& [voters, interval] : history_.cut_offs) shift_times(interval.start, interval.end);
+  for (auto& stall : stalls_) shift_times(stall.start, stall.end);
+}
 
+/// The files hold readings of the sink's clock. A history can be too large to convert in a copy.
+void Rehearsal::write_evidence_files() {
+  const auto sink_offset = clock_offsets_.at(get_rig().get_sink().value);
   const auto& directory = cluster_.get_config().directory;
-  unwrap_result(write_history_file(directory / kHistoryFileName, history, get_rig()));
-  unwrap_result(write_stalls_file(directory / kStallsFileName, stalls));
+  shift_evidence_times(sink_offset);
+  unwrap_result(write_history_file(directory / kHistoryFileName, history_, get_rig()));
+  unwrap_result(write_stalls_file(directory / kStallsFileName, stalls_));
+  shift_evidence_times(-sink_offset);
 }
 
 Result<RehearsalResult> run_rehearsal(const RehearsalOptions& options,

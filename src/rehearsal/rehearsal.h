@@ -8,6 +8,7 @@
 #include "client/cluster_client.h"
 #include "config/initialize_cluster.h"
 #include "rehearsal/fault_evidence.h"
+#include "rehearsal/incidents.h"
 #include "rehearsal/load_generator.h"
 #include "rehearsal/progress.h"
 #include "rehearsal/rehearsal_result.h"
@@ -32,6 +33,9 @@ struct RehearsalOptions {
   std::optional<std::size_t> burst_count;
   std::size_t burst_size = 200;
   std::size_t history_cue_count = 8000;
+  /// Override the defaults of each scenario. The rate is in cues per second.
+  std::optional<std::int64_t> duration_seconds;
+  std::optional<std::int64_t> cue_rate;
   std::optional<RecoverySetup> recovery;
   /// Overrides RecoverySetup::default_media_bytes.
   std::optional<std::uint64_t> media_bytes;
@@ -42,6 +46,8 @@ struct RehearsalOptions {
   bool strict = false;
   /// The cluster directory. If empty, it is a temporary directory that is kept only on failure.
   std::filesystem::path keep_directory;
+
+  [[nodiscard]] Duration get_duration() const { return duration_seconds.value() * 1s; }
 };
 
 /// A show on a cluster of real processes: the operations from which the demo and the benchmark
@@ -51,6 +57,7 @@ struct RehearsalOptions {
 class Rehearsal {
  public:
   using TickObserver = std::function<void(const ClosedTick&, const TickSummary&)>;
+  using AttemptPredicate = std::function<bool(const ClientAttempt&)>;
 
   Rehearsal(ClusterConfig config, RehearsalOptions options, const TerminationSignal& termination,
             ProgressDisplay& progress);
@@ -61,6 +68,11 @@ class Rehearsal {
   void start_show();
   /// Waits for every reply, stops the nodes, writes the history and verifies the recording.
   [[nodiscard]] RehearsalResult finish_show(const TickObserver& tick_observer = {});
+  /// Both require `finish_show`.
+  [[nodiscard]] CueStatistics compute_statistics(const AttemptPredicate& predicate) const;
+  [[nodiscard]] std::vector<std::string> list_defects() const {
+    return describe_defects(ticks_, faults_, stalls_, get_rig().frame_rate.get_period());
+  }
 
   /// Returns at once, with the intended send times of the first and the last submission.
   TimeInterval start_load(const LoadPattern& pattern);
@@ -69,6 +81,8 @@ class Rehearsal {
   /// Sends `pattern` and returns the number of acknowledged cues. The attempts are discarded, so
   /// the statistics omit these cues, and the verifier checks their execution but not their replies.
   [[nodiscard]] std::size_t run_unrecorded_load(const LoadPattern& pattern);
+  /// Calls `wait_for_replies`, then removes attempts from the history, with the same effect.
+  [[nodiscard]] std::vector<ClientAttempt> remove_attempts(const AttemptPredicate& predicate);
   /// Returns every attempt so far.
   const std::vector<ClientAttempt>& wait_for_replies();
   /// Sends `cue`, calls `wait_for_replies` and returns the acknowledged frame.
@@ -76,13 +90,16 @@ class Rehearsal {
   /// The verifier still checks `cue`.
   void exclude_from_statistics(const Request& cue) { excluded_ids_.insert(cue.request_id); }
   /// Spreads the consoles over the voters again, with connections for one burst.
-  void reconnect_consoles();
+  void reconnect_consoles() { reconnect_consoles(get_rig().list_nodes(Role::kVoter)); }
+  void reconnect_consoles(const std::vector<NodeId>& voters);
 
   void sleep_until(LocalTime deadline);
   void sleep_for(Duration duration);
   /// Waits until every voter is healthy and every surface has a standby.
   /// In the result, the leader and term are a voter's and the frame and surfaces the sink's.
   ClusterStatus wait_until_healthy();
+  /// The same, but evidence is missing unless the term is above `previous_term`.
+  ClusterStatus expect_election(Term previous_term);
   [[nodiscard]] ClusterStatus fetch_sink_status() const;
   /// The last report of `player` to the sink, or a default value if there is no recent one.
   [[nodiscard]] MediaStatus fetch_media_status(NodeId player) const;
@@ -91,10 +108,15 @@ class Rehearsal {
   [[nodiscard]] NodeId draw_standby() {
     return fetch_standbys().at(workload_.draw_surface().value);
   }
+  [[nodiscard]] SurfaceId draw_fault_surface();
+  /// `draw_fault_surface` no longer returns `surface`. The rig must have another one.
+  void exempt_from_faults(SurfaceId surface) { exempt_surface_ = surface; }
   /// Sends SIGKILL at `time`, even if the nodes keep every core busy.
   void kill_node_at(NodeId node, LocalTime time);
   /// Kills `player` and waits until no status or tick can still show one of its records.
   void kill_player(NodeId player);
+  void clear_data_directory(NodeId node) const;
+  void record_fault(InjectedFault fault) { faults_.push_back(std::move(fault)); }
   void record_cut_off(const CutOff& cut_off) { history_.cut_offs.push_back(cut_off); }
 
   [[nodiscard]] const RehearsalOptions& get_options() const { return options_; }
@@ -108,7 +130,8 @@ class Rehearsal {
   void poll_cluster();
   void print_status();
   [[nodiscard]] Result<ClusterStatus> check_health() const;
-  void write_evidence_files(std::vector<TimeInterval> stalls) const;
+  void shift_evidence_times(Duration offset);
+  void write_evidence_files();
 
   const RehearsalOptions options_;
   const TerminationSignal& termination_;
@@ -123,9 +146,15 @@ class Rehearsal {
   ClientHistory history_{.complete = true};
   std::unordered_set<std::string> excluded_ids_;
   FaultEvidence evidence_;
+  std::vector<InjectedFault> faults_;
+  std::optional<SurfaceId> exempt_surface_;
+  /// Both are set by `finish_show`.
+  TickSummaries ticks_;
+  std::vector<TimeInterval> stalls_;
   /// As of the last `wait_until_healthy`.
   NodeId leader_;
-  Term initial_term_;
+  /// At the end of the warm-up.
+  ClusterStatus initial_status_;
   CpuMeter leader_cpu_;
   CpuMeter sink_cpu_;
 };

@@ -1,5 +1,9 @@
 #include "rehearsal/rehearsal_result.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+
 #include "verify/report_format.h"
 
 namespace cuelock {
@@ -9,23 +13,22 @@ using Milliseconds = std::chrono::duration<double, std::milli>;
 
 constexpr double kKibPerMib = 1024;
 
-/// Rounded down to two decimals, so that 100.00 means every cue.
-double get_on_time_percent(const CueStatistics& cues) {
-  const auto basis_points = cues.on_time_count * 10'000 / std::max<std::int64_t>(cues.cue_count, 1);
-  return static_cast<double>(basis_points) / 100;
-}
-
 std::string format_headline_figures(const RehearsalResult& result) {
   const auto& cues = result.cues;
   const auto& latency = cues.acknowledgement_latency;
   auto text = fmt::format("On time          {:.2f}% of {} measured cues; {} not acknowledged\n",
-                          get_on_time_percent(cues), cues.cue_count,
+                          cues.get_on_time_percent(), cues.cue_count,
                           cues.cue_count - cues.acknowledged_count);
   text += fmt::format("Cue to screen    at most {:.1f} frames\n", cues.max_cue_to_screen_frames);
   text += fmt::format("Acknowledgement  p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms\n",
                       latency.p50 / Milliseconds(1), latency.p99 / Milliseconds(1),
                       latency.max / Milliseconds(1));
   text += fmt::format("Elections        {}\n", result.election_count);
+  if (!result.spurious_election_costs.empty()) {
+    text += fmt::format("                 {} without a fault; their cost in frames: {}\n",
+                        result.spurious_election_costs.size(),
+                        fmt::join(result.spurious_election_costs, ", "));
+  }
   text += fmt::format(
       "Player           {:.1f} MiB peak RSS, {:.2f}% of a core apart from decoding\n",
       static_cast<double>(result.player_peak_rss_kb) / kKibPerMib, 100 * result.player_cpu_share);
@@ -41,7 +44,7 @@ std::string format_headline_figures(const RehearsalResult& result) {
 }  // namespace
 
 Figure make_figure(std::string_view key, std::int64_t count) {
-  return {.key = key, .value = std::to_string(count)};
+  return {.key = std::string(key), .value = std::to_string(count)};
 }
 
 Figure make_figure(std::string_view key, Duration duration) {
@@ -49,7 +52,11 @@ Figure make_figure(std::string_view key, Duration duration) {
 }
 
 Figure make_decimal_figure(std::string_view key, double value, int decimal_count) {
-  return {.key = key, .value = fmt::format("{:.{}f}", value, decimal_count)};
+  return {.key = std::string(key), .value = fmt::format("{:.{}f}", value, decimal_count)};
+}
+
+Figure make_memory_figure(std::string_view key, std::int64_t size_kb) {
+  return make_decimal_figure(key, static_cast<double>(size_kb) / kKibPerMib, 1);
 }
 
 void add_takeover_figures(RehearsalResult& result) {
@@ -64,10 +71,11 @@ void add_takeover_figures(RehearsalResult& result) {
 
 std::vector<Figure> list_figures(const RehearsalResult& result) {
   const auto& cues = result.cues;
+  const auto& costs = result.spurious_election_costs;
   std::vector<Figure> figures{
       make_figure("cues", cues.cue_count),
       make_figure("unacked", cues.cue_count - cues.acknowledged_count),
-      make_decimal_figure("on_time_pct", get_on_time_percent(cues), 2),
+      make_decimal_figure("on_time_pct", cues.get_on_time_percent(), 2),
       make_decimal_figure("max_frames", cues.max_cue_to_screen_frames, 2),
       make_figure("ack_p50_ms", cues.acknowledgement_latency.p50),
       make_figure("ack_p99_ms", cues.acknowledgement_latency.p99),
@@ -77,11 +85,15 @@ std::vector<Figure> list_figures(const RehearsalResult& result) {
       make_figure("defects_no_stall", result.report.ticks.defects_outside_stalls.any),
       make_figure("stall_ms", result.stall_duration / 1ms),
       make_figure("elections", result.election_count),
-      make_decimal_figure("player_rss_mb",
-                          static_cast<double>(result.player_peak_rss_kb) / kKibPerMib, 1),
+      make_memory_figure("player_rss_mb", result.player_peak_rss_kb),
       make_decimal_figure("player_cpu_pct", 100 * result.player_cpu_share, 2),
       make_decimal_figure("leader_cpu_pct", 100 * result.leader_cpu_share, 1),
-      make_decimal_figure("sink_cpu_pct", 100 * result.sink_cpu_share, 1)};
+      make_decimal_figure("sink_cpu_pct", 100 * result.sink_cpu_share, 1),
+      make_figure("spurious", std::ssize(costs)),
+      make_decimal_figure(
+          "spurious_per_h",
+          costs.empty() ? 0 : static_cast<double>(std::ssize(costs) * 1.0h / result.duration), 1),
+      make_figure("spurious_frames", costs.empty() ? 0 : std::ranges::max(costs))};
   figures.insert(figures.end(), result.scenario_figures.begin(), result.scenario_figures.end());
   return figures;
 }

@@ -9,7 +9,7 @@
 namespace cuelock {
 
 struct Figure {
-  std::string_view key;
+  std::string key;
   /// A decimal number.
   std::string value;
 };
@@ -23,6 +23,10 @@ struct RehearsalResult {
   CueStatistics cues;
   /// The increase of the Raft term, so it includes failed elections.
   std::int64_t election_count = 0;
+  /// See list_spurious_election_costs.
+  std::vector<std::int64_t> spurious_election_costs;
+  /// From the end of the warm-up to the stop of the cluster.
+  Duration duration{};
   Duration stall_duration{};
   bool real_time_priority = false;
   std::int64_t player_peak_rss_kb = 0;
@@ -31,6 +35,9 @@ struct RehearsalResult {
   double sink_cpu_share = 0;
   std::vector<Figure> scenario_figures;
 
+  void add_figures(const std::vector<Figure>& figures) {
+    scenario_figures.insert(scenario_figures.end(), figures.begin(), figures.end());
+  }
   [[nodiscard]] bool has_passed() const {
     return report.has_passed(strict) && missing_evidence.empty();
   }
@@ -40,6 +47,8 @@ struct RehearsalResult {
 /// In milliseconds.
 [[nodiscard]] Figure make_figure(std::string_view key, Duration duration);
 [[nodiscard]] Figure make_decimal_figure(std::string_view key, double value, int decimal_count);
+/// In MiB.
+[[nodiscard]] Figure make_memory_figure(std::string_view key, std::int64_t size_kb);
 /// Appends `takeovers` and `max_blank_ticks` to the scenario's figures.
 void add_takeover_figures(RehearsalResult& result);
 /// The keys and their order are a stable interface: runs of different versions are compared by

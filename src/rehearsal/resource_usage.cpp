@@ -1,16 +1,23 @@
 #include "rehearsal/resource_usage.h"
 
+#include <sys/wait.h>
+
 #include <algorithm>
 #include <ctime>
 #include <fstream>
 #include <sstream>
+#include <thread>
 
 #include "rehearsal/errors.h"
+#include "runtime/child_process.h"
 #include "system/clock.h"
 #include "system/files.h"
+#include "system/system_call.h"
 
 namespace cuelock {
 namespace {
+
+constexpr Duration kMemoryPollInterval = 2ms;
 
 double compute_share(Duration cpu_time, Duration elapsed_time) {
   return elapsed_time > 0s ? std::chrono::duration<double>(cpu_time) / elapsed_time : 0;
@@ -25,10 +32,22 @@ std::optional<Duration> read_process_cpu_time(pid_t pid) {
   return (time.tv_sec * 1s) + (time.tv_nsec * 1ns);
 }
 
-std::int64_t read_status_field(const LocalCluster& cluster, NodeId node, std::string_view key) {
+Result<std::int64_t> read_status_field(pid_t pid, std::string_view key) {
   std::ostringstream status;
-  status << std::ifstream(fmt::format("/proc/{}/status", cluster.get_pid(node).value())).rdbuf();
-  return unwrap_result(parse_last_field(status.view(), key));
+  status << std::ifstream(fmt::format("/proc/{}/status", pid)).rdbuf();
+  return parse_last_field(status.view(), key);
+}
+
+std::int64_t read_status_field(const LocalCluster& cluster, NodeId node, std::string_view key) {
+  return unwrap_result(read_status_field(cluster.get_pid(node).value(), key));
+}
+
+std::int64_t read_max_status_field(const LocalCluster& cluster, Role role, std::string_view key) {
+  std::int64_t maximum = 0;
+  for (const auto node : cluster.get_config().rig.list_nodes(role)) {
+    maximum = std::max(maximum, read_status_field(cluster, node, key));
+  }
+  return maximum;
 }
 
 }  // namespace
@@ -69,11 +88,7 @@ double read_player_cpu_share(const LocalCluster& cluster) {
 }
 
 std::int64_t read_player_peak_rss_kb(const LocalCluster& cluster) {
-  std::int64_t peak_rss_kb = 0;
-  for (const auto player : cluster.get_config().rig.list_nodes(Role::kPlayer)) {
-    peak_rss_kb = std::max(peak_rss_kb, read_status_field(cluster, player, "VmHWM:"));
-  }
-  return peak_rss_kb;
+  return read_max_status_field(cluster, Role::kPlayer, "VmHWM:");
 }
 
 std::int64_t read_mean_voter_rss_kb(const LocalCluster& cluster) {
@@ -81,6 +96,27 @@ std::int64_t read_mean_voter_rss_kb(const LocalCluster& cluster) {
   std::int64_t total_kb = 0;
   for (const auto voter : voters) total_kb += read_status_field(cluster, voter, "VmRSS:");
   return total_kb / std::ssize(voters);
+}
+
+void MemoryTrend::add_sample(std::string_view time_name) {
+  for (const auto role : {Role::kVoter, Role::kSink, Role::kPlayer}) {
+    figures_.push_back(make_memory_figure(fmt::format("{}_{}_mb", get_role_name(role), time_name),
+                                          read_max_status_field(cluster_, role, "VmRSS:")));
+  }
+}
+
+VerifierUsage measure_verifier(const std::filesystem::path& cluster_directory) {
+  const auto start = read_monotonic_clock();
+  const auto pid = spawn_process({.arguments = {"/proc/self/exe", "verify", cluster_directory},
+                                  .output_path = cluster_directory / "logs/verify.log"});
+  std::int64_t peak_rss_kb = 0;
+  int wait_status = 0;
+  while (check_system_call(::waitpid(pid, &wait_status, WNOHANG), "waitpid") == 0) {
+    // The field is missing once the process has exited.
+    peak_rss_kb = read_status_field(pid, "VmHWM:").value_or(peak_rss_kb);
+    std::this_thread::sleep_for(kMemoryPollInterval);
+  }
+  return {wait_status == 0, read_monotonic_clock() - start, peak_rss_kb};
 }
 
 void CpuMeter::sample_process(std::optional<pid_t> pid) {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "rehearsal/rehearsal_result.h"
 #include "runtime/local_cluster.h"
 
 namespace cuelock {
@@ -31,6 +32,29 @@ struct ExitUsage {
 [[nodiscard]] std::int64_t read_player_peak_rss_kb(const LocalCluster& cluster);
 /// The current value. Every voter must be running.
 [[nodiscard]] std::int64_t read_mean_voter_rss_kb(const LocalCluster& cluster);
+
+/// The largest resident memory among the nodes of each role, at several times of a run.
+class MemoryTrend {
+ public:
+  explicit MemoryTrend(const LocalCluster& cluster) : cluster_(cluster) { add_sample("start"); }
+
+  /// Every node must be running.
+  void add_sample(std::string_view time_name);
+  [[nodiscard]] const std::vector<Figure>& list_figures() const { return figures_; }
+
+ private:
+  const LocalCluster& cluster_;
+  std::vector<Figure> figures_;
+};
+
+struct VerifierUsage {
+  bool succeeded = false;
+  Duration elapsed_time{};
+  std::int64_t peak_rss_kb = 0;
+};
+
+/// Runs `cuelock verify` on a stopped cluster, with its output in logs/verify.log.
+[[nodiscard]] VerifierUsage measure_verifier(const std::filesystem::path& cluster_directory);
 
 /// Measures the CPU share of a role, such as the leader, whose process can change.
 class CpuMeter {

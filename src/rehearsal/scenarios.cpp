@@ -1,28 +1,20 @@
-// To add a scenario, write one function and add it to kScenarios and to docs/performance.md.
+// To add a scenario, write one function and add it to kScenarios and to docs/benchmarks.md.
 
 #include "rehearsal/scenarios.h"
 
 #include <algorithm>
 #include <array>
 
-#include "rehearsal/recovery_scenarios.h"
+#include "rehearsal/scenario_scripts.h"
 
 namespace cuelock {
 namespace {
 
 constexpr Duration kBurstInterval = 250ms;
-/// 200 cues per second.
-constexpr Duration kStreamInterval = 5ms;
-/// A kill this soon after a burst is sent finds its cues between arrival and acknowledgement.
-constexpr Duration kMaxKillDelayInBurst = 5ms;
 constexpr std::uint64_t kGigabyte = 1000 * kMegabyte;
 
 std::size_t get_burst_count(const Rehearsal& rehearsal, std::size_t default_count) {
   return rehearsal.get_options().burst_count.value_or(default_count);
-}
-
-Duration draw_duration(Rehearsal& rehearsal, Duration minimum, Duration maximum) {
-  return Duration(rehearsal.get_workload().draw_integer(minimum.count(), maximum.count()));
 }
 
 RehearsalResult run_single_cue(Rehearsal& rehearsal) {
@@ -48,44 +40,15 @@ RehearsalResult run_burst_spread(Rehearsal& rehearsal) {
   return rehearsal.finish_show();
 }
 
-/// Returns the longest gap in acknowledgements.
-Duration run_leader_kill_trial(Rehearsal& rehearsal, const LoadPattern& pattern,
-                               Duration kill_delay) {
-  const auto leader = rehearsal.wait_until_healthy().leader.value();
-  const auto load_interval = rehearsal.start_load(pattern);
-  rehearsal.kill_node_at(leader, load_interval.start + kill_delay);
-  const auto gap = find_longest_gap(rehearsal.wait_for_replies(), load_interval);
-  rehearsal.get_cluster().start_node(leader);
-  rehearsal.wait_until_healthy();
-  rehearsal.reconnect_consoles();
-  return gap;
-}
-
-RehearsalResult run_leader_kill(Rehearsal& rehearsal) {
-  const LoadPattern stream{.burst_count = 160, .burst_interval = kStreamInterval};
-  const LoadPattern burst{.burst_size = rehearsal.get_options().burst_size};
-  std::vector<Duration> stream_gaps;
-  std::vector<Duration> burst_gaps;
-  for (auto remaining = get_burst_count(rehearsal, 10); remaining > 0; --remaining) {
-    stream_gaps.push_back(
-        run_leader_kill_trial(rehearsal, stream, draw_duration(rehearsal, 200ms, 400ms)));
-    burst_gaps.push_back(run_leader_kill_trial(
-        rehearsal, burst, draw_duration(rehearsal, 0ms, kMaxKillDelayInBurst)));
-  }
-  const auto stream_gap = compute_percentiles(stream_gaps);
-  const auto burst_gap = compute_percentiles(burst_gaps);
-  auto result = rehearsal.finish_show();
-  result.scenario_figures = {make_figure("gap_p50_ms", stream_gap.p50),
-                             make_figure("gap_max_ms", stream_gap.max),
-                             make_figure("burst_gap_p50_ms", burst_gap.p50),
-                             make_figure("burst_gap_max_ms", burst_gap.max)};
-  return result;
+template <LeaderFault kFault>
+RehearsalResult run_leader_fault(Rehearsal& rehearsal) {
+  return run_leader_trials(rehearsal, kFault);
 }
 
 void run_primary_kill_trial(Rehearsal& rehearsal) {
   const auto surface = rehearsal.get_workload().draw_surface();
   rehearsal.start_load({.burst_count = 60, .burst_interval = kStreamInterval});
-  rehearsal.sleep_for(draw_duration(rehearsal, 50ms, 150ms));
+  rehearsal.sleep_for(rehearsal.get_workload().draw_duration(50ms, 150ms));
   const auto before = rehearsal.wait_until_healthy();
   const auto primary = before.surfaces.at(surface.value).on_air.value();
   rehearsal.kill_player(primary);
@@ -106,14 +69,65 @@ RehearsalResult run_primary_kill(Rehearsal& rehearsal) {
 }
 
 constexpr auto kScenarios = std::to_array<Scenario>({
-    {"single_cue", "Single cues, 10 ms apart", run_single_cue},
-    {"burst_array", "Bursts 250 ms apart, each sent as one array", run_bursts<true>},
-    {"burst_separate", "Bursts 250 ms apart, each sent as simultaneous requests",
-     run_bursts<false>},
-    {"burst_spread", "Consecutive bursts, each spread over one second", run_burst_spread},
-    {"leader_kill", "SIGKILL to the leader, in a cue stream and in a burst", run_leader_kill, true,
-     3},
-    {"primary_kill", "SIGKILL to an on-air player in a cue stream", run_primary_kill, true},
+    {.name = "single_cue",
+     .description = "Single cues, 10 ms apart",
+     .run_script = run_single_cue,
+     .is_default = true},
+    {.name = "burst_array",
+     .description = "Bursts 250 ms apart, each sent as one array",
+     .run_script = run_bursts<true>,
+     .is_default = true},
+    {.name = "burst_separate",
+     .description = "Bursts 250 ms apart, each sent as simultaneous requests",
+     .run_script = run_bursts<false>,
+     .is_default = true},
+    {.name = "burst_spread",
+     .description = "Consecutive bursts, each spread over one second",
+     .run_script = run_burst_spread,
+     .is_default = true},
+    {.name = "leader_kill",
+     .description = "SIGKILL to the leader, in a cue stream and in a burst",
+     .run_script = run_leader_fault<LeaderFault::kKill>,
+     .injects_faults = true,
+     .min_voter_count = 3,
+     .is_default = true},
+    {.name = "primary_kill",
+     .description = "SIGKILL to an on-air player in a cue stream",
+     .run_script = run_primary_kill,
+     .injects_faults = true,
+     .is_default = true},
+    {.name = "leader_pause",
+     .description = "SIGSTOP to the leader, in a cue stream and in a burst",
+     .run_script = run_leader_fault<LeaderFault::kPause>,
+     .injects_faults = true,
+     .min_voter_count = 3},
+    {.name = "leader_isolation",
+     .description = "The leader is cut off, in a cue stream and in a burst",
+     .run_script = run_leader_fault<LeaderFault::kIsolation>,
+     .injects_faults = true,
+     .min_voter_count = 3,
+     .cuts_network = true},
+    {.name = "sustained_rate",
+     .description = "Arrays at a constant rate (20,000 cues/s for 45 s)",
+     .run_script = run_sustained_rate,
+     .duration_seconds = 45,
+     .cue_rate = 20'000},
+    {.name = "console_flood",
+     .description = "One console sends 20 cues/s while another floods (100,000 cues/s)",
+     .run_script = run_console_flood,
+     .min_voter_count = 3,
+     .min_console_count = 2,
+     .duration_seconds = 10,
+     .cue_rate = 100'000},
+    {.name = "full_show",
+     .description = "A whole night with a fault every minute (3 hours, 40 GB)",
+     .run_script = run_full_show,
+     .injects_faults = true,
+     .min_voter_count = 3,
+     .min_surface_count = 2,
+     .cuts_network = true,
+     .duration_seconds = 3h / 1s,
+     .recovery = RecoverySetup{.default_media_bytes = 40 * kGigabyte}},
     {.name = "standby_catch_up",
      .description = "An empty standby restarts after a long history",
      .run_script = run_standby_catch_up,
@@ -149,11 +163,10 @@ std::span<const Scenario> list_scenarios() {
 }
 
 Result<std::vector<Scenario>> select_scenarios(const std::vector<std::string>& names,
-                                               const InitOptions& cluster) {
+                                               const RehearsalOptions& options) {
   std::vector<Scenario> scenarios;
   if (names.empty()) {
-    std::ranges::copy_if(kScenarios, std::back_inserter(scenarios),
-                         [](const Scenario& scenario) { return !scenario.recovery; });
+    std::ranges::copy_if(kScenarios, std::back_inserter(scenarios), &Scenario::is_default);
   }
   for (const auto& name : names) {
     const auto* scenario = std::ranges::find(kScenarios, name, &Scenario::name);
@@ -164,13 +177,13 @@ Result<std::vector<Scenario>> select_scenarios(const std::vector<std::string>& n
     scenarios.push_back(*scenario);
   }
   for (const auto& scenario : scenarios) {
-    if (cluster.surface_count < scenario.min_surface_count) {
-      return make_error("--surfaces is {}; scenario {} needs at least {}", cluster.surface_count,
-                        scenario.name, scenario.min_surface_count);
-    }
-    if (cluster.voter_count < scenario.min_voter_count) {
-      return make_error("--voters is {}; scenario {} needs at least {}", cluster.voter_count,
-                        scenario.name, scenario.min_voter_count);
+    for (const auto& [option, count, minimum] :
+         {std::tuple{"--surfaces", options.cluster.surface_count, scenario.min_surface_count},
+          std::tuple{"--voters", options.cluster.voter_count, scenario.min_voter_count},
+          std::tuple{"--consoles", options.console_count, scenario.min_console_count}}) {
+      if (count >= minimum) continue;
+      return make_error("{} is {}; scenario {} needs at least {}", option, count, scenario.name,
+                        minimum);
     }
   }
   return scenarios;

@@ -8,6 +8,10 @@
 
 namespace cuelock {
 
+[[nodiscard]] inline std::string get_console_name(std::size_t console_index) {
+  return "console-" + std::to_string(console_index);
+}
+
 /// One HTTP request, with its retries.
 struct Submission {
   /// The intended send time, from the start of its load.
@@ -16,6 +20,9 @@ struct Submission {
   std::vector<Request> cues;
   /// Overrides the console's current voter for the first attempt.
   std::optional<NodeId> first_voter;
+  /// By default the consoles take submissions in turn.
+  std::optional<std::size_t> console_index;
+  bool allows_retry = true;
 };
 
 /// A stream of single cues is a pattern with a `burst_size` of 1.

@@ -2,7 +2,7 @@
 
 #include "rehearsal/heartbeat_sender.h"
 #include "rehearsal/phase_comparison.h"
-#include "rehearsal/recovery_scenarios.h"
+#include "rehearsal/scenario_scripts.h"
 #include "system/clock.h"
 
 namespace cuelock {

@@ -52,14 +52,26 @@ TickSummary summarize_tick(const ClosedTick& tick, const Rig& rig) {
       std::ranges::count(tick.records, Verdict::kPresented, &JudgedRecord::verdict);
   return {.nominal_start = tick.presented_at - tick.lateness,
           .defective = presented_count != std::ssize(rig.surfaces) ||
-                       tick.lateness > rig.frame_rate.get_period()};
+                       tick.lateness > rig.frame_rate.get_period(),
+          .blank_count = std::ssize(rig.surfaces) - presented_count,
+          .lateness = tick.lateness,
+          .release_index = tick.release_index};
+}
+
+Duration get_on_time_limit(const Rig& rig) {
+  return (rig.lead_frames * rig.frame_rate.get_period()) + kTransitAllowance;
+}
+
+double CueStatistics::get_on_time_percent() const {
+  const auto basis_points = on_time_count * 10'000 / std::max<std::int64_t>(cue_count, 1);
+  return static_cast<double>(basis_points) / 100;
 }
 
 CueStatistics compute_cue_statistics(std::span<const ClientAttempt> attempts,
                                      const std::unordered_set<std::string>& excluded_ids,
                                      const TickSummaries& ticks, const Rig& rig) {
   const auto period = rig.frame_rate.get_period();
-  const auto limit = (rig.lead_frames * period) + kTransitAllowance;
+  const auto limit = get_on_time_limit(rig);
   CueStatistics statistics;
   std::vector<Duration> send_delays;
   std::map<LocalTime, Duration> burst_latencies;
@@ -85,6 +97,16 @@ CueStatistics compute_cue_statistics(std::span<const ClientAttempt> attempts,
                          [](const auto& entry) { return entry.second; });
   statistics.acknowledgement_latency = compute_percentiles(std::move(latencies));
   statistics.send_delay = compute_percentiles(std::move(send_delays));
+
+  std::vector<Duration> refusal_latencies;
+  for (const auto& attempt : attempts) {
+    if (attempt.reply && attempt.reply->status == ReplyStatus::kRefused &&
+        !excluded_ids.contains(attempt.request.request_id)) {
+      refusal_latencies.push_back(attempt.replied_at - attempt.intended_at);
+    }
+  }
+  statistics.refusal_count = std::ssize(refusal_latencies);
+  statistics.refusal_latency = compute_percentiles(std::move(refusal_latencies));
   return statistics;
 }
 

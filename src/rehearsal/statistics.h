@@ -1,6 +1,6 @@
 #pragma once
 
-// docs/performance.md defines each figure. All times must be readings of one clock.
+// docs/benchmarks.md defines each figure. All times must be readings of one clock.
 
 #include <map>
 #include <optional>
@@ -31,11 +31,17 @@ struct TickSummary {
   /// A surface was blank, or the sink closed the tick more than a frame late. Every other defect
   /// violates a promise and fails the whole run.
   bool defective = false;
+  std::int64_t blank_count = 0;
+  Duration lateness{};
+  LogIndex release_index;
 };
 
 using TickSummaries = std::map<ShowFrame, TickSummary>;
 
 [[nodiscard]] TickSummary summarize_tick(const ClosedTick& tick, const Rig& rig);
+
+/// A cue is on time if its frame starts at most this long after its intended send time.
+[[nodiscard]] Duration get_on_time_limit(const Rig& rig);
 
 struct CueStatistics {
   std::int64_t cue_count = 0;
@@ -47,6 +53,12 @@ struct CueStatistics {
   Percentiles acknowledgement_latency;
   /// From the intended to the actual send time of each first attempt.
   Percentiles send_delay;
+  /// Of attempts, so it includes refusals that a retry overcame.
+  std::int64_t refusal_count = 0;
+  Percentiles refusal_latency;
+
+  /// Rounded down to two decimals, so that 100.00 means every cue.
+  [[nodiscard]] double get_on_time_percent() const;
 };
 
 [[nodiscard]] CueStatistics compute_cue_statistics(

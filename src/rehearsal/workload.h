@@ -4,6 +4,7 @@
 #include <random>
 #include <vector>
 
+#include "base/time.h"
 #include "model/request.h"
 
 namespace cuelock {
@@ -31,6 +32,9 @@ class Workload {
   [[nodiscard]] Request make_cue(std::vector<Action> actions);
   /// Uniform in [`minimum`, `maximum`]. Scenarios also draw their faults with it.
   [[nodiscard]] std::int64_t draw_integer(std::int64_t minimum, std::int64_t maximum);
+  [[nodiscard]] Duration draw_duration(Duration minimum, Duration maximum) {
+    return Duration(draw_integer(minimum.count(), maximum.count()));
+  }
   [[nodiscard]] SurfaceId draw_surface();
 
  private:

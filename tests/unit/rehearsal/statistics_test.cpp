@@ -38,6 +38,7 @@ TEST(TickSummary, BlankOrLateTickIsDefective) {
   EXPECT_TRUE(summarize_tick(tick, rig).defective);
   tick.lateness = 0ms;
   tick.records[1].verdict = Verdict::kLate;
+  EXPECT_EQ(summarize_tick(tick, rig).blank_count, 1);
   EXPECT_TRUE(summarize_tick(tick, rig).defective);
 }
 
@@ -85,6 +86,8 @@ TEST_F(CueStatisticsTest, RefusalTimeoutAndUnconfirmedAreMisses) {
   add_attempt("excluded", 50ms, 55ms, make_acknowledgement(5));
   const auto statistics = compute_statistics();
   EXPECT_EQ(statistics.cue_count, 3);
+  EXPECT_EQ(statistics.refusal_count, 1);
+  EXPECT_EQ(statistics.refusal_latency.max, 5ms);
   EXPECT_EQ(statistics.acknowledged_count, 0);
   EXPECT_EQ(statistics.on_time_count, 0);
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-// The scripts of the scenarios in docs/recovery-benchmarks.md.
+// The scripts of the scenarios in docs/benchmarks.md and docs/recovery-benchmarks.md.
 
 #include "rehearsal/rehearsal.h"
 
@@ -8,6 +8,20 @@ namespace cuelock {
 
 /// The smallest number of bursts whose p99 is not their maximum.
 inline constexpr std::size_t kDefaultControlBurstCount = 100;
+
+/// 200 cues per second.
+inline constexpr Duration kStreamInterval = 5ms;
+
+// leader_scenarios.cpp
+enum class LeaderFault : std::uint8_t { kKill, kPause, kIsolation };
+[[nodiscard]] RehearsalResult run_leader_trials(Rehearsal& rehearsal, LeaderFault fault);
+
+// overload_scenarios.cpp
+[[nodiscard]] RehearsalResult run_sustained_rate(Rehearsal& rehearsal);
+[[nodiscard]] RehearsalResult run_console_flood(Rehearsal& rehearsal);
+
+// full_show.cpp
+[[nodiscard]] RehearsalResult run_full_show(Rehearsal& rehearsal);
 
 // standby_scenarios.cpp
 [[nodiscard]] RehearsalResult run_standby_catch_up(Rehearsal& rehearsal);

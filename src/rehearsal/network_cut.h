@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdio>
+#include <memory>
+
+#include "config/cluster_config.h"
+#include "model/status.h"
+
+namespace cuelock {
+
+/// Moves this process to a new network namespace that has only a loopback interface. Call it before
+/// any thread starts. Throws std::system_error where namespaces are not permitted.
+void enter_private_network();
+
+/// Drops every packet between some voters and the other nodes, with nftables. Clients still reach
+/// all voters. Requires `enter_private_network`. At most one cut is active at a time.
+class NetworkCut {
+ public:
+  /// Starts nft with the priority of the calling thread, so that `start_cut` need not wait for it.
+  NetworkCut(const ClusterConfig& config, VoterSet voters);
+
+  /// Both return when the change is in effect, and throw std::runtime_error if nft fails.
+  void start_cut();
+  static void end_cut();
+
+ private:
+  std::string rules_;
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> nft_input_;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,58 @@
+"""The fault and load scenarios of `cuelock bench` at small sizes: outcomes, not timings."""
+
+import json
+
+import pytest
+
+from harness.cluster import run_cuelock
+
+BURST_SIZE = 20
+
+
+def run_scenario(directory, scenario, *options):
+    sizes = ["--surfaces", 2, "--voters", 3, "--burst-size", BURST_SIZE]
+    process = run_cuelock("bench", scenario, "--json", "--keep", directory, *sizes, *options)
+    return json.loads(process.stdout)["scenarios"][scenario]
+
+
+@pytest.mark.parametrize("scenario", ["leader_kill", "leader_pause", "leader_isolation"])
+def test_each_leader_fault_causes_an_election(cluster_directory, scenario):
+    figures = run_scenario(cluster_directory, scenario, "--bursts", 1)
+    assert figures["elections"] - figures["spurious"] >= 2
+    assert figures["unacked"] == 0
+    assert 0 < figures["burst_max_frames"] <= figures["max_frames"]
+
+
+def test_sustained_rate_sends_rate_times_duration(cluster_directory):
+    figures = run_scenario(cluster_directory, "sustained_rate", "--rate", 1000, "--duration", 2)
+    assert figures["cues"] == 2000
+    assert 0 < figures["acked_per_s"] <= 1000
+    assert figures["voter_middle_mb"] > 0
+
+
+def test_console_flood_measures_only_the_quiet_console(cluster_directory):
+    figures = run_scenario(cluster_directory, "console_flood", "--rate", 1000, "--duration", 1)
+    assert figures["cues"] == 3 * 20
+    assert figures["same_flood_acked_per_s"] > 20
+    assert figures["other_flood_acked_per_s"] > 20
+
+
+def test_short_full_show_has_the_whole_load_and_every_fault(cluster_directory):
+    figures = run_scenario(cluster_directory, "full_show", "--duration", 18, "--media-bytes", 1)
+    assert figures["duration_s"] >= 18
+    assert figures["cues"] >= 2500 + 30 * BURST_SIZE
+    assert figures["takeovers"] >= 2
+    assert figures["elections"] >= 2
+    assert figures["verify_rss_mb"] > 0
+
+
+@pytest.mark.parametrize(
+    "arguments, message",
+    [
+        ("console_flood --consoles 1", "--consoles is 1; scenario console_flood needs at least 2"),
+        ("sustained_rate --rate 200000", "--rate times --duration is 9000000"),
+        ("single_cue --lead-frames 0", "--lead-frames is 0"),
+    ],
+)
+def test_invalid_options_are_rejected(arguments, message):
+    assert message in run_cuelock("bench", *arguments.split(), expected_status=2).stderr
