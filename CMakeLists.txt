@@ -20,4 +20,5 @@ foreach(component
   add_subdirectory(src/${component})
 endforeach()
 add_subdirectory(sim)
+add_subdirectory(bench)
 include(cmake/packaging.cmake)

@@ -18,6 +18,12 @@ install_packages() {
   "${apt[@]}" install -y --no-install-recommends "${missing[@]}" >&2
 }
 
+# Installs Go, and makes it use only the libraries that Debian packages.
+prepare_go() {
+  install_packages gcc golang-etcd-server-dev golang-go libc6-dev
+  export GO111MODULE=off GOPATH=/usr/share/gocode
+}
+
 # Prints JOBS if it is set, and otherwise one job per core and per 1.5 GiB of available memory.
 get_job_count() {
   local memory_bytes cgroup_limit job_count

@@ -1,0 +1,2 @@
+add_executable(roofline EXCLUDE_FROM_ALL roofline.cpp)
+target_link_libraries(roofline PRIVATE cuelock_runtime)
