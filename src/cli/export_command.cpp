@@ -7,9 +7,10 @@
 namespace cuelock {
 namespace {
 
-using ExportFunction = Result<DamageList> (*)(const ClusterConfig&, std::ostream&);
+using ExportFunction = std::function<Result<DamageList>(const ClusterConfig&, std::ostream&)>;
 
-Result<ExitStatus> run_export(const std::filesystem::path& directory, ExportFunction write_export) {
+Result<ExitStatus> run_export(const std::filesystem::path& directory,
+                              const ExportFunction& write_export) {
   const auto config = load_cluster_config(directory);
   if (!config) return tl::unexpected(config.error());
   auto errors = write_export(*config, std::cout);
@@ -19,13 +20,15 @@ Result<ExitStatus> run_export(const std::filesystem::path& directory, ExportFunc
   return errors->empty() ? ExitStatus::kSuccess : ExitStatus::kFailure;
 }
 
-void add_export_subcommand(CLI::App& parent, const std::string& name,
-                           const std::string& description, ExportFunction write_export) {
+CLI::App& add_export_subcommand(CLI::App& parent, const std::string& name,
+                                const std::string& description,
+                                const ExportFunction& write_export) {
   auto directory = std::make_shared<std::filesystem::path>();
   CLI::App& command = add_command(parent, name, description, [directory, write_export] {
     return run_export(*directory, write_export);
   });
   add_directory_argument(command, *directory);
+  return command;
 }
 
 }  // namespace
@@ -35,9 +38,15 @@ void add_export_command(CLI::App& program) {
       *program.add_subcommand("export", "Print the cues or frames of a recorded show");
   command.require_subcommand(1);
   command.footer("If a file is damaged, it prints what is readable and exits with status 1.");
-  add_export_subcommand(command, "cues",
-                        "Print the cues that were released and not cancelled, as JSON Lines",
-                        export_cues);
+  auto transport = std::make_shared<bool>();
+  CLI::App& cues = add_export_subcommand(
+      command, "cues", "Print the cues that were released and not cancelled, as JSON Lines",
+      [transport](const ClusterConfig& config, std::ostream& output) {
+        return export_cues(config, output,
+                           *transport ? CueExport::kCuesAndTransport : CueExport::kCues);
+      });
+  cues.add_flag("--transport", *transport,
+                "Add transport commands and timecode anchors, and print in execution order");
   add_export_subcommand(command, "frames", "Print every frame record and blank tick, as CSV",
                         export_frames);
 }

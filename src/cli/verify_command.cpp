@@ -45,6 +45,8 @@ void add_verify_command(CLI::App& program) {
                   "What clients sent and received (default: DIR/history.jsonl, if present)");
   add_file_option(command, "--stalls", arguments->options.stalls_file,
                   "Measured host stalls (default: DIR/stalls.jsonl, if present)");
+  command.add_option("--performance", arguments->options.performance,
+                     "Check only the performance with this number");
   command.add_flag("--strict", arguments->strict,
                    "Also fail on any blank or late tick outside host stalls");
   add_json_flag(command, arguments->json);

@@ -9,8 +9,14 @@
 
 namespace cuelock {
 
-/// JSON Lines of the cues and media switches that were released and not cancelled, in log order.
-[[nodiscard]] Result<DamageList> export_cues(const ClusterConfig& config, std::ostream& output);
+enum class CueExport : std::uint8_t {
+  kCues,              ///< Cues, steps and media switches, in log order.
+  kCuesAndTransport,  ///< Also the transport commands, and all in execution order.
+};
+
+/// JSON Lines of what was released and not cancelled.
+[[nodiscard]] Result<DamageList> export_cues(const ClusterConfig& config, std::ostream& output,
+                                             CueExport content);
 
 /// CSV with one row for each record and each blank.
 [[nodiscard]] Result<DamageList> export_frames(const ClusterConfig& config, std::ostream& output);

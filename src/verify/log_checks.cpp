@@ -1,7 +1,6 @@
 #include "verify/log_checks.h"
 
 #include <algorithm>
-#include <unordered_map>
 
 #include "base/invariant.h"
 #include "wire/operation_codec.h"
@@ -110,10 +109,11 @@ void check_media_decision(const LoggedRequest& logged, const MediaSwitch& initia
                          format_media_version(media.version));
   };
   const bool frame_missing = plays_missing_frame(logged.stamped.request, media);
-  if (logged.initial_refusal == RefusalReason::kUnknownAsset && !frame_missing) {
+  if (logged.refusal_reason == RefusalReason::kUnknownAsset && !frame_missing &&
+      !logged.has_command<TransportCommand>() && logged.is_timed()) {
     add_violation("was refused, but its assets are in");
   }
-  if (!interpreter.has_run(logged) || logged.has_command<ServiceChange>()) return;
+  if (!interpreter.has_run(logged) || !logged.is_timed()) return;
   if (frame_missing) add_violation("ran, but plays a frame that is not in");
   if (preceding != nullptr && preceding->refused)
     add_violation("ran without the refused switch to");
@@ -170,20 +170,22 @@ void check_log_agreement(const Evidence& evidence, VerificationReport& report) {
 void check_logged_requests(const Rig& rig, const LogInterpreter& interpreter,
                            LogIndex majority_index, VerificationReport& report) {
   report.cues.release_index = interpreter.get_release_index();
-  std::unordered_map<std::string_view, LogIndex> index_by_request_id;
+  std::map<std::pair<std::int64_t, std::string_view>, LogIndex> index_by_request_id;
   const MediaSwitch initial_media = get_initial_media(rig);
   for (const auto& [index, logged] : interpreter.get_requests()) {
-    if (logged.has_command<Cue>()) count_cue(logged, interpreter, report.cues);
+    if (!report.is_selected(index)) continue;
+    if (logged.is_cue()) count_cue(logged, interpreter, report.cues);
     check_media_decision(logged, initial_media, interpreter, report);
     if (!interpreter.has_run(logged)) continue;
 
     const std::string& request_id = logged.stamped.request.request_id;
-    const auto [first, inserted] = index_by_request_id.emplace(request_id, index);
+    const auto scope = interpreter.get_request_scope(logged.stamped.request, index);
+    const auto [first, inserted] = index_by_request_id.try_emplace({scope, request_id}, index);
     if (!inserted && !request_id.empty()) {
       report.add_violation(Check::kRequestRanTwice, "{} had already run at index {}",
                            describe_request(logged), first->second.value);
     }
-    if (logged.has_command<ServiceChange>()) continue;
+    if (!logged.is_timed()) continue;
 
     check_frames(logged, rig, report);
     if (logged.has_command<Cancel>()) {

@@ -8,6 +8,11 @@
 
 namespace cuelock::verify {
 
+std::span<const ResolvedOperation> LoggedRequest::get_operations() const {
+  if (!stamped.resolution) return {};
+  return stamped.resolution->operations;
+}
+
 std::string describe_request(const LoggedRequest& logged) {
   return fmt::format("request {:?} at index {}", logged.stamped.request.request_id,
                      logged.position.index.value);
@@ -25,7 +30,7 @@ ReleaseStep LogInterpreter::release_entries(LogIndex index) {
   ReleaseStep step{.revoked = std::exchange(revoked_, false)};
   for (auto entry = requests_.upper_bound(release_index_); entry != requests_.end(); ++entry) {
     const LoggedRequest& logged = entry->second;
-    if (!logged.refused && !logged.has_command<ServiceChange>()) step.requests.push_back(&logged);
+    if (!logged.refused && logged.is_timed()) step.requests.push_back(&logged);
   }
   release_index_ = index;
   revocable_index_ = {};
@@ -37,18 +42,28 @@ const LoggedRequest* LogInterpreter::find_request(LogIndex index) const {
   return entry == requests_.end() ? nullptr : &entry->second;
 }
 
+std::int64_t LogInterpreter::get_request_scope(const Request& request, LogIndex index) const {
+  if (has_verb(request, changes_performance)) return kPermanentScope;
+  return std::ranges::lower_bound(scope_starts_, index) - scope_starts_.begin();
+}
+
 bool LogInterpreter::has_run(const LoggedRequest& logged) const {
-  return !logged.refused &&
-         (logged.position.index <= release_index_ || logged.has_command<ServiceChange>());
+  return !logged.refused && (logged.position.index <= release_index_ || !logged.is_timed());
 }
 
 bool LogInterpreter::is_cancelled(const LoggedRequest& logged) const {
+  const auto executes_earlier = [&](LogIndex index) {
+    const LoggedRequest& panic = requests_.at(index);
+    return has_run(panic) && panic.stamped.assigned_frame < logged.stamped.assigned_frame;
+  };
   return std::ranges::any_of(logged.cancels,
-                             [&](LogIndex cancel) { return has_run(requests_.at(cancel)); });
+                             [&](LogIndex cancel) { return has_run(requests_.at(cancel)); }) ||
+         std::any_of(std::ranges::upper_bound(panic_indexes_, logged.position.index),
+                     panic_indexes_.end(), executes_earlier);
 }
 
 bool LogInterpreter::is_executable(const LoggedRequest& logged) const {
-  return (logged.has_command<Cue>() || logged.has_command<MediaSwitch>()) && has_run(logged) &&
+  return logged.is_timed() && !logged.has_command<Cancel>() && has_run(logged) &&
          !is_cancelled(logged);
 }
 
@@ -70,9 +85,14 @@ void LogInterpreter::apply_entries(LogIndex last_index) {
 
 void LogInterpreter::add_request(StampedRequest stamped, std::optional<RefusalReason> refusal) {
   LoggedRequest logged{log_.get_position(applied_index_), std::move(stamped), refusal.has_value()};
-  logged.initial_refusal = refusal.value_or(RefusalReason::kNone);
+  logged.refusal_reason = refusal.value_or(RefusalReason::kNone);
   if (!media_indexes_.empty()) logged.media_index = media_indexes_.back();
-  if (logged.has_command<MediaSwitch>() && !refusal) media_indexes_.push_back(applied_index_);
+  if (!refusal) {
+    const Request& request = logged.stamped.request;
+    if (logged.has_command<MediaSwitch>()) media_indexes_.push_back(applied_index_);
+    if (has_verb(request, changes_performance)) performance_changes_.push_back(applied_index_);
+    if (has_verb(request, is_panic)) panic_indexes_.push_back(applied_index_);
+  }
   const auto target = requests_.find(logged.stamped.target_index);
   if (logged.has_command<Cancel>() && target != requests_.end()) {
     target->second.cancels.push_back(applied_index_);
@@ -84,18 +104,21 @@ void LogInterpreter::apply_reschedule(const Reschedule& reschedule) {
   for (auto entry = requests_.upper_bound(reschedule.release_index); entry != requests_.end();
        ++entry) {
     auto& [index, logged] = *entry;
-    if (logged.refused || logged.has_command<ServiceChange>()) continue;
+    if (logged.refused || !logged.is_timed()) continue;
     StampedRequest& stamped = logged.stamped;
-    logged.refused =
-        std::ranges::binary_search(reschedule.refused_entries, index, {}, &RefusedEntry::index);
+    const Refusal* refusal = reschedule.find_refusal(index);
+    logged.refused = refusal != nullptr;
     if (logged.refused || stamped.assigned_frame < reschedule.frame) check_revocation(logged);
-    if (logged.refused) {
+    if (refusal != nullptr) {
+      logged.refusal_reason = refusal->reason;
+      logged.refusal_index = applied_index_;
       std::erase(media_indexes_, index);
+      std::erase(performance_changes_, index);
       continue;
     }
     stamped.assigned_frame = std::max(stamped.assigned_frame, reschedule.frame);
-    stamped.skipped_surfaces = stamped.skipped_surfaces | (reschedule.out_of_service &
-                                                           get_addressed_surfaces(stamped.request));
+    stamped.skipped_surfaces =
+        stamped.skipped_surfaces | (reschedule.out_of_service & stamped.get_addressed_surfaces());
   }
   logged_release_index_ = std::max(logged_release_index_, reschedule.release_index);
 }
@@ -107,6 +130,9 @@ void LogInterpreter::apply_outcome(const Outcome& outcome) {
     logged.acknowledged =
         !logged.refused &&
         !std::ranges::binary_search(outcome.unconfirmed_cues, index, {}, &UnconfirmedCue::index);
+    if (std::ranges::binary_search(performance_changes_, index)) {
+      scope_starts_.push_back(applied_index_);
+    }
   }
   decided_index_ = std::max(decided_index_, outcome.last_index);
   logged_release_index_ = std::max(logged_release_index_, outcome.last_index);

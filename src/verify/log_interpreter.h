@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <vector>
 
 #include "model/log.h"
@@ -18,8 +19,10 @@ struct LoggedRequest {
   bool acknowledged = false;
   /// The cancels that target it, whether or not they ran.
   std::vector<LogIndex> cancels;
-  /// The reason of a refusal in its own entry, as opposed to one by a Reschedule.
-  RefusalReason initial_refusal = RefusalReason::kNone;
+  /// From its own entry or from a Reschedule.
+  RefusalReason refusal_reason = RefusalReason::kNone;
+  /// The Reschedule that refused it, or 0.
+  LogIndex refusal_index;
   /// The last media switch that was not refused when this entry was appended; 0 if none.
   LogIndex media_index;
 
@@ -27,13 +30,21 @@ struct LoggedRequest {
   [[nodiscard]] bool has_command() const {
     return std::holds_alternative<CommandType>(stamped.request.command);
   }
+  /// An untimed request has no frame and needs no release.
+  [[nodiscard]] bool is_timed() const { return cuelock::is_timed(stamped.request); }
+  /// Empty unless it is a resolved transport command.
+  [[nodiscard]] std::span<const ResolvedOperation> get_operations() const;
+  /// Whether it counts in CueFigures.
+  [[nodiscard]] bool is_cue() const {
+    return has_command<Cue>() || has_verb(stamped.request, fires_cue);
+  }
 };
 
 /// For example: request "foh-17" at index 812.
 [[nodiscard]] std::string describe_request(const LoggedRequest& logged);
 
 struct ReleaseStep {
-  /// The newly released cues, cancels and media switches that are not refused.
+  /// The newly released timed requests that are not refused.
   std::vector<const LoggedRequest*> requests;
   /// An entry that had already been released was moved or refused.
   bool revoked = false;
@@ -55,11 +66,18 @@ class LogInterpreter {
   [[nodiscard]] LogIndex get_release_index() const { return release_index_; }
   [[nodiscard]] const std::map<LogIndex, LoggedRequest>& get_requests() const { return requests_; }
   [[nodiscard]] const LoggedRequest* find_request(LogIndex index) const;
+  /// The starts and ends of performances that are not refused, in ascending order.
+  [[nodiscard]] const std::vector<LogIndex>& get_performance_changes() const {
+    return performance_changes_;
+  }
+  /// Request ids are unique within one scope. It does not trust StampedRequest::request_scope.
+  [[nodiscard]] std::int64_t get_request_scope(const Request& request, LogIndex index) const;
 
-  /// True for a released request that is not refused. A service change needs no release.
+  /// True for a released request that is not refused. An untimed one needs no release.
   [[nodiscard]] bool has_run(const LoggedRequest& logged) const;
+  /// By a cancel or by a panic.
   [[nodiscard]] bool is_cancelled(const LoggedRequest& logged) const;
-  /// True for the cues and media switches that have run and are not cancelled.
+  /// True for the cues, media switches and transport commands that have run and are not cancelled.
   [[nodiscard]] bool is_executable(const LoggedRequest& logged) const;
 
  private:
@@ -74,6 +92,10 @@ class LogInterpreter {
   std::map<LogIndex, LoggedRequest> requests_;
   /// The media switches that are not refused, in ascending order.
   std::vector<LogIndex> media_indexes_;
+  std::vector<LogIndex> performance_changes_;
+  /// The Outcome that decided each of those changes.
+  std::vector<LogIndex> scope_starts_;
+  std::vector<LogIndex> panic_indexes_;
   LogIndex applied_index_;
   LogIndex release_index_;
   /// The highest release that an applied Outcome or Reschedule mentions.

@@ -5,7 +5,7 @@
 #include "verify/cluster_files.h"
 #include "verify/evidence_files.h"
 #include "verify/media_digests.h"
-#include "verify/verifier.h"
+#include "verify/performances.h"
 
 namespace cuelock {
 namespace {
@@ -51,10 +51,15 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   evidence->get_media_digest = [&](MediaPosition position) { return digests.get_digest(position); };
 
   Verifier verifier(std::move(*evidence));
+  const auto performance = options.performance ? verifier.select_performance(*options.performance)
+                                               : RecordedPerformance();
+  if (!performance) return tl::unexpected(performance.error());
   const auto handle_tick = [&](const RecordedTick& recorded, bool first_of_sink_run) {
     if (first_of_sink_run) verifier.begin_sink_run();
     verifier.check_tick(recorded.tick, recorded.dropped_count);
-    if (options.observe_tick) options.observe_tick(recorded.tick);
+    if (options.observe_tick && performance->contains(recorded.tick.tick)) {
+      options.observe_tick(recorded.tick);
+    }
   };
   DamageList frame_damage;
   if (const auto result = read_frame_logs(config, handle_tick, frame_damage); !result) {
@@ -67,12 +72,18 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   }
 
   VerificationReport report = verifier.finish_report();
+  if (options.observe_request) verifier.visit_requests(options.observe_request);
   for (const auto& message : frame_damage) {
     report.add_violation(Check::kDamagedRecording, "{}", message);
   }
   // A damaged cue log breaks a promise only if the other logs are no majority.
   report.warnings.insert(report.warnings.begin(), log_damage.begin(), log_damage.end());
   return report;
+}
+
+Result<std::vector<RecordedPerformance>> list_recorded_performances(const ClusterConfig& config) {
+  DamageList damage;
+  return read_cluster_logs(config, damage).map(verify::list_performances);
 }
 
 }  // namespace cuelock

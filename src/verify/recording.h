@@ -8,8 +8,7 @@
 
 #include "base/result.h"
 #include "config/cluster_config.h"
-#include "verify/evidence.h"
-#include "verify/report.h"
+#include "verify/verifier.h"
 
 namespace cuelock {
 
@@ -19,10 +18,18 @@ struct VerifyOptions {
   std::optional<std::filesystem::path> stalls_file;
   /// If set, receives every tick in order. A tick's nominal start is `presented_at - lateness`.
   std::function<void(const ClosedTick&)> observe_tick;
+  /// If set, receives every logged request in log order, after the last tick.
+  RequestObserver observe_request;
+  /// Limits the report and the observers to the performance with this number.
+  std::optional<std::int64_t> performance;
 };
 
 /// Fails if an input cannot be read. A damaged frame log is a violation in the report.
 [[nodiscard]] Result<VerificationReport> verify_recording(const ClusterConfig& config,
                                                           const VerifyOptions& options = {});
+
+/// Reads only the cue logs.
+[[nodiscard]] Result<std::vector<RecordedPerformance>> list_recorded_performances(
+    const ClusterConfig& config);
 
 }  // namespace cuelock

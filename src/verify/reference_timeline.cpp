@@ -4,17 +4,8 @@
 
 namespace cuelock::verify {
 
-std::int64_t ReferenceTimeline::Layer::get_position(ShowFrame frame) const {
-  return running ? position + (frame - position_frame) : position;
-}
-
-std::int64_t ReferenceTimeline::Layer::get_opacity(ShowFrame frame) const {
-  if (frame >= fade_start + fade_duration) return fade_to;
-  return fade_from + ((fade_to - fade_from) * (frame - fade_start) / fade_duration);
-}
-
 ReferenceTimeline::ReferenceTimeline(const Evidence& evidence, const LogInterpreter& interpreter)
-    : evidence_(evidence), interpreter_(interpreter) {
+    : evidence_(evidence), interpreter_(interpreter), stage_(evidence.rig) {
   restart_show();
 }
 
@@ -29,22 +20,45 @@ void ReferenceTimeline::apply_release(const ReleaseStep& step) {
 
 const ExpectedFrame& ReferenceTimeline::compute_frame(ShowFrame frame) {
   if (frame < expected_.frame) restart_show();
-  for (; !pending_.empty() && pending_.begin()->first <= frame; pending_.erase(pending_.begin())) {
-    const LoggedRequest& logged = interpreter_.get_requests().at(pending_.begin()->second);
-    if (interpreter_.is_executable(logged)) execute_request(logged);
+  while (execute_next(frame)) {
   }
   expected_.frame = frame;
   expected_.content_hashes.clear();
-  for (const Layers& layers : surfaces_) {
+  for (const auto& layers : stage_.get_surfaces()) {
     expected_.content_hashes.push_back(hash_content(layers, frame));
   }
   return expected_;
 }
 
+std::optional<Execution> ReferenceTimeline::execute_next(ShowFrame last_frame) {
+  auto due = stage_.find_next_step();
+  if (due && due->frame > last_frame) due.reset();
+  const auto limit =
+      due ? std::pair(due->frame, due->log_index) : std::pair(last_frame, LogIndex(INT64_MAX));
+  Execution execution;
+  while (execution.logged == nullptr && !pending_.empty() && *pending_.begin() < limit) {
+    const auto [frame, index] = pending_.extract(pending_.begin()).value();
+    const LoggedRequest& logged = interpreter_.get_requests().at(index);
+    if (interpreter_.is_executable(logged)) execution = {frame, &logged};
+  }
+  if (execution.logged != nullptr) {
+    execute_request(*execution.logged);
+  } else if (due) {
+    execution = {due->frame, interpreter_.find_request(due->log_index), due,
+                 stage_.execute_step(*due)};
+    ++expected_.cue_sequence;
+  } else {
+    return std::nullopt;
+  }
+  const auto [term, index] = execution.logged->position;
+  expected_.history_hash =
+      hash_integers(expected_.history_hash, term.value, index.value, execution.frame.value);
+  return execution;
+}
+
 void ReferenceTimeline::restart_show() {
   expected_ = {};
-  media_ = get_initial_media(evidence_.rig);
-  surfaces_.assign(evidence_.rig.surfaces.size(), {});
+  stage_ = ReferenceStage(evidence_.rig);
   pending_.clear();
   for (const auto& [index, logged] : interpreter_.get_requests()) {
     if (interpreter_.has_run(logged)) pending_.emplace(logged.stamped.assigned_frame, index);
@@ -55,88 +69,32 @@ void ReferenceTimeline::execute_request(const LoggedRequest& logged) {
   const ShowFrame frame = logged.stamped.assigned_frame;
   const Command& command = logged.stamped.request.command;
   if (const auto* cue = std::get_if<Cue>(&command)) {
-    execute_cue(*cue, frame);
-  } else {
-    switch_media(std::get<MediaSwitch>(command), frame);
+    stage_.execute_actions(cue->actions, frame, logged.stamped.affects_follows);
+    ++expected_.cue_sequence;
+  } else if (const auto* media = std::get_if<MediaSwitch>(&command)) {
+    stage_.switch_media(*media, frame);
   }
-  expected_.history_hash = hash_words(
-      std::array{expected_.history_hash, static_cast<std::uint64_t>(logged.position.term.value),
-                 static_cast<std::uint64_t>(logged.position.index.value),
-                 static_cast<std::uint64_t>(frame.value)});
-}
-
-void ReferenceTimeline::execute_cue(const Cue& cue, ShowFrame frame) {
-  for (const Action& action : cue.actions) {
-    if (action.type == ActionType::kPlay && media_.get_frame_count(action.asset) == 0) continue;
-    for (const SurfaceId surface : action.surfaces.to_vector()) {
-      execute_action(action, frame, surfaces_.at(surface.value).at(action.layer));
-    }
-  }
-  ++expected_.cue_sequence;
-}
-
-void ReferenceTimeline::switch_media(const MediaSwitch& media, ShowFrame frame) {
-  for (Layers& layers : surfaces_) {
-    for (std::optional<Layer>& layer : layers) {
-      if (!layer) continue;
-      layer->position = get_media_position(*layer, frame);
-      layer->position_frame = frame;
-      if (media.get_frame_count(layer->asset) == 0) layer.reset();
-    }
-  }
-  media_ = media;
-}
-
-std::int64_t ReferenceTimeline::get_media_position(const Layer& layer, ShowFrame frame) const {
-  const auto frame_count = media_.get_frame_count(layer.asset);
-  const auto position = layer.get_position(frame);
-  return layer.loop ? position % frame_count : std::min(position, frame_count - 1);
-}
-
-void ReferenceTimeline::execute_action(const Action& action, ShowFrame frame,
-                                       std::optional<Layer>& layer) {
-  if (action.type == ActionType::kPlay) {
-    layer = Layer{.asset = action.asset, .loop = action.loop, .fade_start = frame};
-  }
-  if (!layer) return;
-  layer->position = layer->get_position(frame);
-  layer->position_frame = frame;
-  switch (action.type) {
-    case ActionType::kPlay:
-    case ActionType::kSeek:
-      layer->position = action.position_frames;
-      break;
-    case ActionType::kPause:
-    case ActionType::kResume:
-      layer->running = action.type == ActionType::kResume;
-      break;
-    case ActionType::kLevel:
-      break;
-    case ActionType::kFade:
-      layer->fade_from = layer->get_opacity(frame);
-      layer->fade_to = action.opacity;
-      layer->fade_start = frame;
-      layer->fade_duration = action.duration_frames;
-      break;
-    case ActionType::kStop:
-      layer.reset();
-      break;
+  for (const ResolvedOperation& operation : logged.get_operations()) {
+    stage_.execute_operation(operation, logged.position.index, frame);
   }
 }
 
-std::uint64_t ReferenceTimeline::hash_content(const Layers& layers, ShowFrame frame) const {
+std::uint64_t ReferenceTimeline::hash_content(const ReferenceStage::Layers& layers,
+                                              ShowFrame frame) const {
   constexpr std::size_t kWordsPerLayer = 5;
   std::array<std::uint64_t, kWordsPerLayer * kLayerCount> words{};
   std::size_t word_count = 0;
   for (std::size_t layer_index = 0; layer_index < kLayerCount; ++layer_index) {
-    const auto& layer = layers[layer_index];
-    if (!layer || layer->get_opacity(frame) == 0) continue;
-    const auto position = get_media_position(*layer, frame);
+    const ReferenceLayer& layer = layers[layer_index];
+    const auto opacity = layer.get_shown_opacity(frame);
+    if (opacity == 0) continue;
+    const auto position = layer.get_media_position(frame);
     words[word_count++] = layer_index;
-    words[word_count++] = layer->asset.value;
+    words[word_count++] = layer.get_asset().value;
     words[word_count++] = position;
-    words[word_count++] = layer->get_opacity(frame);
-    words[word_count++] = evidence_.get_media_digest({layer->asset, position, media_.version});
+    words[word_count++] = opacity;
+    words[word_count++] =
+        evidence_.get_media_digest({layer.get_asset(), position, stage_.get_media_version()});
   }
   return hash_words(std::span(words).first(word_count));
 }

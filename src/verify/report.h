@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -124,7 +125,7 @@ struct TickFigures {
   std::vector<RecordingGap> gaps;
 };
 
-/// From the log, so they need no client history. Cancels and service changes are not cues.
+/// From the log, so they need no client history. A request that fires a chain counts as one cue.
 struct CueFigures {
   LogIndex release_index;
   std::int64_t released_count = 0;
@@ -146,6 +147,24 @@ struct HistoryFigures {
   std::int64_t cut_off_attempt_count = 0;
 };
 
+/// The ticks and the entries from its start up to, but not including, its end.
+struct RecordedPerformance {
+  std::int64_t number = 1;
+  std::string name;
+  ShowFrame start_frame;
+  LogIndex start_index;
+  /// Unset if it was still running.
+  std::optional<ShowFrame> end_frame;
+  std::optional<LogIndex> end_index;
+
+  [[nodiscard]] bool contains(ShowFrame frame) const {
+    return frame >= start_frame && (!end_frame || frame < *end_frame);
+  }
+  [[nodiscard]] bool contains(LogIndex index) const {
+    return index >= start_index && (!end_index || index < *end_index);
+  }
+};
+
 enum class PromiseStatus : std::uint8_t { kHeld, kViolated, kNoEvidence };
 
 struct PromiseResult {
@@ -161,6 +180,15 @@ struct VerificationReport {
   HistoryFigures history;
   /// Findings that break no promise, such as a surface that was never presented.
   std::vector<std::string> warnings;
+  /// Every performance in the log.
+  std::vector<RecordedPerformance> performances;
+  /// If set, the ticks and the requests of other performances are neither checked nor counted.
+  std::optional<RecordedPerformance> selected_performance;
+
+  /// Takes a ShowFrame or a LogIndex.
+  [[nodiscard]] bool is_selected(auto position) const {
+    return !selected_performance || selected_performance->contains(position);
+  }
 
   template <typename... Arguments>
   void add_violation(Check check, fmt::format_string<Arguments...> format,

@@ -56,6 +56,20 @@ std::string format_gap(const RecordingGap& gap) {
                      gap.sink_restarted ? "the sink restarted" : "not stored in the frame log");
 }
 
+std::string format_performance(const RecordedPerformance& performance) {
+  return fmt::format(
+      "{} {:?} from frame {}{}", performance.number, performance.name,
+      performance.start_frame.value,
+      performance.end_frame ? fmt::format(" to {}", performance.end_frame->value - 1) : "");
+}
+
+std::string format_performances(const VerificationReport& report) {
+  if (report.performances.size() <= 1) return {};
+  const auto& selected = report.selected_performance;
+  return format_list("Performance", selected ? std::vector{*selected} : report.performances,
+                     format_performance);
+}
+
 std::string format_figures(const VerificationReport& report) {
   const TickFigures& ticks = report.ticks;
   const CueFigures& cues = report.cues;
@@ -77,7 +91,7 @@ std::string format_figures(const VerificationReport& report) {
          format_row("Deferrals", "{} (at most {} frames each)", cues.deferred_count,
                     cues.max_deferral_frames) +
          format_row("Client attempts", "{}", report.history.attempt_count) +
-         format_list("Gap", ticks.gaps, format_gap) +
+         format_performances(report) + format_list("Gap", ticks.gaps, format_gap) +
          format_list("Warning", report.warnings, std::identity());
 }
 
@@ -135,6 +149,19 @@ json::object encode_cue_figures(const CueFigures& cues) {
           {"revoked_count", cues.revoked_count}};
 }
 
+json::array encode_performances(const VerificationReport& report) {
+  json::array performances;
+  for (const RecordedPerformance& performance : report.performances) {
+    json::object object{{"number", performance.number},
+                        {"name", performance.name},
+                        {"checked", report.is_selected(performance.start_index)},
+                        {"start_frame", performance.start_frame.value}};
+    if (performance.end_frame) object["end_frame"] = performance.end_frame->value;
+    performances.push_back(std::move(object));
+  }
+  return performances;
+}
+
 }  // namespace
 
 std::string format_report_text(const VerificationReport& report, bool strict) {
@@ -168,6 +195,7 @@ std::string format_report_json(const VerificationReport& report, const Rig& rig,
       {"history", json::object{{"attempt_count", report.history.attempt_count},
                                {"retried_request_count", report.history.retried_request_count},
                                {"cut_off_attempt_count", report.history.cut_off_attempt_count}}},
+      {"performances", encode_performances(report)},
       {"warnings", json::array(report.warnings.begin(), report.warnings.end())}});
 }
 

@@ -27,13 +27,14 @@ TickChecker::TickChecker(const Evidence& evidence, LogInterpreter& interpreter,
 }
 
 void TickChecker::begin_sink_run() {
-  ++report_.ticks.sink_run_count;
   sink_restarted_ = true;
 }
 
 void TickChecker::check_tick(const ClosedTick& tick, std::int64_t dropped_count) {
-  ++report_.ticks.tick_count;
   advance_release(tick.release_index);
+  if (!report_.is_selected(tick.tick)) return;
+  ++report_.ticks.tick_count;
+  if (sink_restarted_) ++report_.ticks.sink_run_count;
   const Duration period = evidence_.rig.frame_rate.get_period();
   const LocalTime start = tick.presented_at - tick.lateness;
   const bool stalled = stalls_.measure_overlap({start - (kStallReachTicks * period), start}) > 0ns;
@@ -74,9 +75,10 @@ void TickChecker::finish_recording(LogIndex release_index) {
   }
   ShowFrame last_received_frame;
   for (const auto& [index, logged] : interpreter_.get_requests()) {
-    if (!interpreter_.has_run(logged) || logged.has_command<ServiceChange>()) continue;
+    if (!interpreter_.has_run(logged) || !logged.is_timed() || !report_.is_selected(index))
+      continue;
     last_received_frame = std::max(last_received_frame, logged.stamped.received_frame);
-    if (logged.acknowledged && logged.has_command<Cue>() && interpreter_.is_executable(logged) &&
+    if (logged.acknowledged && logged.is_cue() && interpreter_.is_executable(logged) &&
         logged.stamped.assigned_frame <= *last_presented_tick_) {
       ++report_.cues.observed_count;
     }

@@ -152,6 +152,21 @@ TEST_F(LogChecks, DetectsARequestIdThatRanTwice) {
   expect_violations({Check::kRequestRanTwice});
 }
 
+TEST_F(LogChecks, AcceptsARequestIdInTheNextPerformanceOnlyIfItWasSentAgain) {
+  append_released_cue("again", 200, 131);
+  append_transport("start", {TransportVerb::kStartPerformance}, 135);
+  append_released_cue("again", 200, 138);
+  expect_violations({});
+  history.attempts.pop_back();
+  expect_violations({Check::kRequestRanTwice});
+}
+
+TEST_F(LogChecks, DetectsAChangeOfPerformanceThatRanTwice) {
+  append_transport("start", {TransportVerb::kStartPerformance}, 135);
+  append_transport("start", {TransportVerb::kStartPerformance}, 138);
+  expect_violations({Check::kRequestRanTwice});
+}
+
 TEST_F(LogChecks, AcceptsAutomaticServiceChanges) {
   for (const bool in_service : {false, true}) {
     operations.emplace_back(StampedRequest{{.command = ServiceChange{SurfaceId(1), in_service}}});

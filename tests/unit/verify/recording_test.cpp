@@ -66,9 +66,9 @@ class RecordedShow : public testing::Test {
     write_file(path, bytes);
   }
 
-  std::vector<std::string> export_lines(decltype(export_cues) write_export) {
+  std::vector<std::string> export_lines(const auto& write_export, auto... options) {
     std::stringstream output;
-    damage = write_export(config, output).value();
+    damage = write_export(config, output, options...).value();
     std::vector<std::string> lines;
     for (std::string line; std::getline(output, line);) lines.push_back(line);
     return lines;
@@ -154,7 +154,7 @@ TEST_F(RecordedShow, ExportsOnlyExecutableCuesWithTheirFinalFrames) {
   show.append_released_cue("known-only-from-ticks", 200, 138);
   show.append_released_cue("unreleased", 200, SampleShow::kLastTick + 1);
   write_recording();
-  const auto lines = export_lines(export_cues);
+  const auto lines = export_lines(export_cues, CueExport::kCues);
   ASSERT_THAT(lines, ElementsAre(HasSubstr("\"play\""), HasSubstr("\"fade\""),
                                  HasSubstr("known-only-from-ticks")));
   const auto fade = parse_json(lines[1]).value();
@@ -162,6 +162,52 @@ TEST_F(RecordedShow, ExportsOnlyExecutableCuesWithTheirFinalFrames) {
   EXPECT_EQ(fade.at("assigned_frame"), 112);
   EXPECT_EQ(fade.at_pointer("/actions/0/surfaces/0"), "surface-1");
   EXPECT_THAT(damage, IsEmpty());
+}
+
+TEST_F(RecordedShow, ExportsEachListCueThatRanAndTransportOnRequest) {
+  const Layer state{AssetId(1), 600};
+  show.append_transport("goto",
+                        {.verb = TransportVerb::kGoto,
+                         .list = "main",
+                         .cue_number = "1",
+                         .layers = {{{SurfaceId(1)}, 7, state}},
+                         .steps = {{"1", 0}, {"1.5", 4}, {"2", 5}}},
+                        135);
+  write_recording();
+  const auto lines = export_lines(export_cues, CueExport::kCues);
+  ASSERT_EQ(lines.size(), 4);
+  EXPECT_EQ(lines[3], R"({"request_id":"goto","log_index":11,"assigned_frame":139,"actions":[],)"
+                      R"("list":"main","cue_number":"1.5"})");
+  const auto transport =
+      parse_json(export_lines(export_cues, CueExport::kCuesAndTransport).at(2)).value();
+  EXPECT_EQ(transport.at_pointer("/operations/0/verb"), "goto");
+  EXPECT_EQ(transport.at_pointer("/operations/0/layers/0/asset"), "asset-1");
+  EXPECT_EQ(transport.at_pointer("/operations/0/layers/0/at_frame"), 135);
+}
+
+TEST_F(RecordedShow, ReportsEachPerformanceSeparately) {
+  show.append_transport(
+      "start", {.verb = TransportVerb::kStartPerformance, .performance_name = "Milan"}, 135);
+  ++show.get_record(137, 1, 0).record.content_hash;
+  write_recording();
+  const auto first = verify_recording(config, {.performance = 1}).value();
+  EXPECT_TRUE(first.has_passed());
+  EXPECT_EQ(first.ticks.tick_count, 35);
+  EXPECT_EQ(first.cues.released_count, 3);
+  const auto second = verify_recording(config, {.performance = 2}).value();
+  EXPECT_THAT(second.violations, ElementsAre(Key(Check::kWrongContentHash)));
+  EXPECT_EQ(second.ticks.tick_count, 5);
+  EXPECT_EQ(second.cues.released_count, 0);
+  EXPECT_EQ(list_recorded_performances(config).value().at(1).name, "Milan");
+  EXPECT_FALSE(verify_recording(config, {.performance = 3}));
+}
+
+TEST_F(RecordedShow, ExportsTheMute) {
+  show.ticks[SampleShow::kLastTick].muted = true;
+  write_recording();
+  const auto rows = export_lines(export_frames);
+  EXPECT_THAT(rows.at(1), testing::EndsWith(",0"));
+  EXPECT_THAT(rows.back(), testing::EndsWith(",1"));
 }
 
 TEST_F(RecordedShow, ExportsARowForEveryRecordAndBlank) {

@@ -166,6 +166,22 @@ void SampleShow::append_released_cue(const std::string& request_id, int frame, i
   }
 }
 
+void SampleShow::append_transport(const std::string& request_id, const ResolvedOperation& operation,
+                                  int frame) {
+  append_released_cue(request_id, frame, frame - 2);
+  const auto index = std::ssize(operations);
+  auto& stamped = std::get<StampedRequest>(operations.back());
+  history.attempts.back().request.command = stamped.request.command =
+      TransportCommand{{{.verb = operation.verb, .performance_name = operation.performance_name}}};
+  stamped.resolution = std::make_shared<Resolution>(Resolution{{operation}});
+  operations.emplace_back(Outcome{LogIndex(index)});
+  for (int tick = frame; tick <= kLastTick; ++tick) {
+    for (JudgedRecord& judged : ticks.at(tick).records) {
+      judged.record.history_hash = hash_values(judged.record.history_hash, 1, index, frame);
+    }
+  }
+}
+
 void SampleShow::execute_cue(int index, int frame, int last_tick) {
   for (int tick = frame; tick <= last_tick; ++tick) {
     for (JudgedRecord& judged : ticks.at(tick).records) {

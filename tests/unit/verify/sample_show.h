@@ -49,6 +49,9 @@ struct SampleShow {
   void remove_records(int first_tick, int last_tick, int surface);
   /// Appends a cue without visible effect, released with `release_tick`. Changes no record.
   void append_released_cue(const std::string& request_id, int frame, int release_tick);
+  /// Appends a transport command and its Outcome, released two ticks before `frame`.
+  void append_transport(const std::string& request_id, const ResolvedOperation& operation,
+                        int frame);
   /// Adds the cue at `index` to the records' cue_sequence and history_hash from `frame` on.
   void execute_cue(int index, int frame, int last_tick = kLastTick);
 
