@@ -1,0 +1,137 @@
+// The parts of docs/http.md, docs/monitoring.md and docs/websocket.md that the console uses.
+
+interface NodeAddress {
+  name: string;
+  http_url: string;
+}
+
+interface Rig {
+  node: string;
+  frames_per_second: number;
+  lead_frames: number;
+  voters: NodeAddress[];
+  spares?: NodeAddress[];
+  sink: NodeAddress;
+  surfaces: { name: string; players: string[] }[];
+}
+
+interface Welcome {
+  access: "operator" | "viewer";
+  rig: Rig;
+}
+
+interface FrameRecord {
+  show_frame: number;
+  cue_sequence: number;
+  content_hash: string;
+}
+
+interface SurfaceStatus {
+  name: string;
+  epoch: number;
+  on_air: string | null;
+  standby: string | null;
+  drained?: string[];
+  dark: boolean;
+  in_service: boolean;
+  content_differs: boolean;
+  blocks_cues: boolean;
+  output: FrameRecord | null;
+}
+
+interface PlayerStatus {
+  name: string;
+  phase: "verifying" | "repairing" | "verified" | "missing";
+  progress: number;
+  remaining_ns: number;
+}
+
+interface ListStatus {
+  name: string;
+  playhead_index: number;
+  next_cue: { number: string; label: string } | null;
+  chasing: boolean;
+}
+
+interface TimecodeStatus {
+  source: string;
+  state: "rolling" | "freewheeling" | "stopped" | "lost";
+  position: string;
+  rate: string;
+}
+
+/** The sink's status lacks the optional fields. */
+interface Status {
+  node: string;
+  ready: boolean;
+  redundant: boolean;
+  presenting: boolean;
+  muted: boolean;
+  mute_reason: "requested" | "after_restart" | null;
+  leader: string | null;
+  healthy_voters: string[];
+  show_frame: number | null;
+  clock_error_ns: number;
+  last_index: number;
+  release_margin_ns: number | null;
+  alarms: { code: string; message: string }[];
+  surfaces: SurfaceStatus[];
+  players: PlayerStatus[];
+  state?: "leader" | "follower" | "recovering";
+  show?: { name: string; log_index: number; lists: ListStatus[] };
+  paused?: boolean;
+  chase_armed?: boolean;
+  performance?: { number: number; name: string; running: boolean };
+  timecode?: TimecodeStatus[];
+}
+
+interface ShowCue {
+  number: string;
+  label: string;
+  pre_wait_frames: number;
+  continuation: "none" | "auto_continue" | "auto_follow";
+  timecode: string | null;
+}
+
+interface Show {
+  lists: { name: string; timecode_source: string | null; cues: ShowCue[] }[];
+}
+
+interface CommandResult {
+  status: "acknowledged" | "refused" | "unconfirmed";
+  reason?: string;
+  message?: string;
+  final?: boolean;
+  log_index?: number;
+  requested_frame?: number;
+  assigned_frame?: number;
+  list?: string;
+  cue_number?: string;
+}
+
+interface Decision extends CommandResult {
+  request_id: string;
+  log_index: number;
+  console: string;
+  verb: string | null;
+}
+
+interface NodeResponse {
+  status: number;
+  body: unknown;
+  time_ms: number;
+}
+
+type NodeMessage =
+  | ({ type: "welcome" } & Welcome)
+  | ({ type: "response"; id: number | null } & NodeResponse)
+  | { type: "status"; status: Status; time_ms: number }
+  | { type: "decisions"; decisions: Decision[] };
+
+/** Selects a colour and a symbol in theme.css. */
+type Severity = "ok" | "warning" | "error" | "inactive";
+
+interface Indication {
+  severity: Severity;
+  text: string;
+}

@@ -1,0 +1,112 @@
+import { NodeLink } from "./node_link.js";
+
+const TIMER_INTERVAL_MS = 50;
+/** A status older than this is stale. It leaves time for one failover. */
+const MAX_STATUS_AGE_MS = 1000;
+
+/**
+ * @typedef {object} ConnectionListener
+ * @property {() => void} handleChange
+ * @property {(decisions: Decision[]) => void} handleDecisions
+ * @property {() => void} handleUnauthorized
+ */
+
+/**
+ * 0 for an unresponsive node. A voter with a leader is best, then a node that knows the outputs.
+ * @param {NodeLink | null} link
+ */
+function rankLink(link) {
+  if (!link?.status || !link.isResponsive()) return 0;
+  const { state, leader, presenting } = link.status;
+  const acceptsCues = leader && (state === "leader" || state === "follower");
+  return 1 + (state ? 1 : 0) + (presenting ? 2 : 0) + (acceptsCues ? 4 : 0);
+}
+
+/**
+ * Keeps a link to every voter and the sink, and subscribes on the best one. The others are already
+ * authenticated, so a failover costs one message.
+ */
+export class ClusterConnection {
+  /** @type {Welcome | null} */
+  welcome = null;
+  /**
+   * The last status event of an active link.
+   * @type {Status | null}
+   */
+  status = null;
+  #statusTime = 0;
+  /** @type {Map<string, NodeLink>} */
+  #linksByOrigin = new Map();
+  /** @type {NodeLink | null} */
+  #activeLink = null;
+  #timer = setInterval(() => this.#runTimers(), TIMER_INTERVAL_MS);
+  #token;
+  #listener;
+
+  /** @param {string} token @param {ConnectionListener} listener */
+  constructor(token, listener) {
+    this.#token = token;
+    this.#listener = listener;
+    this.#addLink(location.href);
+  }
+
+  getStatusAge() {
+    return performance.now() - this.#statusTime;
+  }
+
+  isStale() {
+    return this.getStatusAge() > MAX_STATUS_AGE_MS;
+  }
+
+  getActiveLink() {
+    return this.#activeLink?.isResponsive() ? this.#activeLink : undefined;
+  }
+
+  /**
+   * The responsive link to a node, which may be on a spare host.
+   * @param {string} [name]
+   */
+  findLink(name) {
+    const links = [...this.#linksByOrigin.values()];
+    return links.find((link) => link.isResponsive() && link.status?.node === name);
+  }
+
+  /** @param {string} url */
+  #addLink(url) {
+    const { origin } = new URL(url);
+    if (this.#linksByOrigin.has(origin)) return;
+    const link = new NodeLink(origin, this.#token, {
+      handleWelcome: (welcome) => {
+        this.welcome = welcome;
+        const { voters, sink, spares = [] } = welcome.rig;
+        for (const node of [...voters, sink, ...spares]) this.#addLink(node.http_url);
+      },
+      handleStatusEvent: (sender, status) => {
+        if (sender !== this.#activeLink) return;
+        this.status = status;
+        this.#statusTime = performance.now();
+        this.#listener.handleChange();
+      },
+      handleDecisions: this.#listener.handleDecisions,
+      handleUnauthorized: () => {
+        // One node with a wrong token file must not end a working console.
+        if (this.getActiveLink()) return;
+        clearInterval(this.#timer);
+        this.#listener.handleUnauthorized();
+      },
+    });
+    this.#linksByOrigin.set(origin, link);
+  }
+
+  #runTimers() {
+    let bestLink = this.#activeLink;
+    for (const link of this.#linksByOrigin.values()) {
+      link.runTimers();
+      if (rankLink(link) > rankLink(bestLink)) bestLink = link;
+    }
+    if (bestLink !== this.#activeLink) this.#activeLink?.setSubscribed(false);
+    this.#activeLink = bestLink;
+    this.getActiveLink()?.setSubscribed(true);
+    if (this.isStale()) this.#listener.handleChange();
+  }
+}

@@ -1,0 +1,47 @@
+import { getElement, renderChildren, setAttribute, setIndication, setText } from "./dom.js";
+import { describeResult, formatCode } from "./format.js";
+
+const MAX_ROW_COUNT = 40;
+const FIRING_VERBS = new Set(["go", "start", "goto", "back"]);
+
+/** The latest commands of all consoles, and the last result of each list cue. */
+export class DecisionLog {
+  /**
+   * Newest first.
+   * @type {Decision[]}
+   */
+  #decisions = [];
+  /** @type {Map<string, Decision>} */
+  #decisionsByCue = new Map();
+
+  /** @param {Decision[]} decisions */
+  addDecisions(decisions) {
+    for (const decision of decisions) {
+      // Each subscription starts by repeating earlier decisions.
+      if (decision.log_index <= (this.#decisions[0]?.log_index ?? 0)) continue;
+      this.#decisions = [decision, ...this.#decisions.slice(0, MAX_ROW_COUNT - 1)];
+      const { verb, status, reason, list, cue_number } = decision;
+      if (verb === "start_performance" && status !== "refused") this.#decisionsByCue.clear();
+      if (FIRING_VERBS.has(verb ?? "") && reason !== "duplicate_go" && reason !== "unknown_cue") {
+        this.#decisionsByCue.set(`${list}\n${cue_number}`, decision);
+      }
+    }
+  }
+
+  /** @param {string} list @param {string} cueNumber */
+  findDecision(list, cueNumber) {
+    return this.#decisionsByCue.get(`${list}\n${cueNumber}`);
+  }
+
+  render() {
+    renderChildren(getElement("decisions"), this.#decisions, (row, decision) => {
+      const [command, source, requested, assigned] = row.children;
+      const { verb, cue_number = "", request_id } = decision;
+      setText(command, verb ? `${formatCode(verb).toUpperCase()} ${cue_number}` : request_id);
+      setText(source, decision.console);
+      setText(requested, decision.requested_frame || "");
+      setIndication(assigned, describeResult(decision));
+      setAttribute(row, "title", decision.message ?? request_id);
+    });
+  }
+}

@@ -1,0 +1,24 @@
+// The line beside GO, which reports this console's commands.
+
+import { getElement, setAttribute, setIndication } from "./dom.js";
+import { describeResult } from "./format.js";
+
+/** @param {Severity} severity @param {string} text */
+export function showFeedback(severity, text) {
+  setIndication(getElement("feedback"), { severity, text });
+  setAttribute(getElement("feedback"), "title", text);
+}
+
+/** @param {string} name @param {Promise<CommandResult>} pendingResult */
+export async function reportCommand(name, pendingResult) {
+  showFeedback("inactive", `${name}: sending`);
+  const result = await pendingResult;
+  const subject = result.cue_number ? `${name} ${result.cue_number}` : name;
+  const { severity, text } = describeResult(result);
+  if (result.status === "acknowledged") {
+    showFeedback(severity, `${subject}: ${result.assigned_frame ? "frame " : ""}${text}`);
+  } else {
+    showFeedback(severity, `${subject} ${result.status}. ${result.message}`);
+  }
+  return result;
+}

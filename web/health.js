@@ -1,0 +1,104 @@
+// The alarms, the recovery progress and the table of voters.
+
+import {
+  getElement,
+  renderChildren,
+  setAttribute,
+  setIndication,
+  setText,
+  setVisible,
+} from "./dom.js";
+import { formatCode, formatMilliseconds } from "./format.js";
+
+/** With these alarms the show still runs and accepts cues. */
+const WARNING_CODES = new Set([
+  "voter_unhealthy",
+  "no_standby",
+  "content_differs",
+  "media_damaged",
+  "frame_log_failing",
+  "timecode_rate_mismatch",
+]);
+
+/** @typedef {import("./cluster_connection.js").ClusterConnection} ClusterConnection */
+
+/** @param {Status} status */
+function renderAlarms(status) {
+  /** @param {{code: string}} alarm */
+  const isWarning = (alarm) => WARNING_CODES.has(alarm.code);
+  const alarms = [
+    ...status.alarms.filter((alarm) => !isWarning(alarm)),
+    ...status.alarms.filter(isWarning),
+  ];
+  setText(getElement("alarm-count"), alarms.length > 0 ? `${alarms.length} active` : "");
+  setVisible(getElement("no-alarms"), alarms.length === 0);
+  renderChildren(getElement("alarms"), alarms, (item, alarm) => {
+    const severity = isWarning(alarm) ? "warning" : "error";
+    setIndication(item.children[0], { severity, text: formatCode(alarm.code) });
+    setText(item.children[1], alarm.message);
+  });
+}
+
+/** @param {Status} status @param {Status[]} nodeStatuses */
+function renderRecovery(status, nodeStatuses) {
+  const tasks = nodeStatuses
+    .filter(({ state }) => state === "recovering")
+    .map(({ node, last_index }) => ({
+      text: `${node} is recovering: entry ${last_index} of ${status.last_index}`,
+      progress: last_index / Math.max(status.last_index, 1),
+    }));
+  // One row per phase, for its slowest player.
+  for (const phase of ["repairing", "verifying"]) {
+    const players = status.players.filter((player) => player.phase === phase);
+    if (players.length === 0) continue;
+    const [slowest] = players.sort((left, right) => left.progress - right.progress);
+    const subject = players.length > 1 ? `and ${players.length - 1} more are` : "is";
+    const seconds = Math.ceil(slowest.remaining_ns / 1e9);
+    const text = `${slowest.name} ${subject} ${phase} media: ${seconds} s left`;
+    tasks.push({ text, progress: slowest.progress });
+  }
+  renderChildren(getElement("recovery"), tasks, (item, { text, progress }) => {
+    setText(item.children[0], text);
+    setAttribute(item.children[1], "value", progress);
+  });
+}
+
+/**
+ * @param {string} name
+ * @param {Status | null | undefined} nodeStatus Missing if this page cannot reach the node.
+ * @param {Status} status
+ * @param {Rig} rig
+ * @returns {Indication}
+ */
+function describeNode(name, nodeStatus, status, rig) {
+  const isSink = name === rig.sink.name;
+  if (isSink ? status.presenting : status.healthy_voters.includes(name)) {
+    if (!nodeStatus) return { severity: "warning", text: "Up, no link" };
+    const text = isSink ? "Presenting" : name === status.leader ? "Leader" : "Follower";
+    return { severity: "ok", text };
+  }
+  if (!nodeStatus) return { severity: "error", text: "Unreachable" };
+  if (nodeStatus.state === "recovering") return { severity: "warning", text: "Recovering" };
+  if (isSink) return { severity: "error", text: nodeStatus.presenting ? "Cut off" : "Waiting" };
+  return { severity: "error", text: nodeStatus.leader ? "Behind" : "No quorum" };
+}
+
+/** @param {Status} status @param {Rig} rig @param {ClusterConnection} connection */
+export function renderHealth(status, rig, connection) {
+  const nodes = [...rig.voters, rig.sink].map(({ name }) => ({
+    name,
+    nodeStatus: connection.findLink(name)?.status,
+  }));
+  renderChildren(getElement("nodes"), nodes, (row, { name, nodeStatus }) => {
+    const [nameCell, state, clockError] = row.children;
+    setText(nameCell, name);
+    setIndication(state, describeNode(name, nodeStatus, status, rig));
+    const hasClock = nodeStatus && nodeStatus.show_frame !== null;
+    setText(clockError, hasClock ? `±${formatMilliseconds(nodeStatus.clock_error_ns, 2)}` : "–");
+  });
+  renderAlarms(status);
+  renderRecovery(
+    status,
+    nodes.flatMap(({ nodeStatus }) => nodeStatus ?? []),
+  );
+}

@@ -1,0 +1,156 @@
+/** A node that owes a status for this long is unresponsive: five missed status events. */
+const STATUS_TIMEOUT_MS = 500;
+/** A connection that owes a status for this long is replaced. */
+const CONNECTION_TIMEOUT_MS = 10_000;
+const RECONNECT_INTERVAL_MS = 1000;
+const POLL_INTERVAL_MS = 2000;
+
+/**
+ * @typedef {object} LinkListener
+ * @property {(welcome: Welcome) => void} handleWelcome
+ * @property {(link: NodeLink, status: Status) => void} handleStatusEvent
+ * @property {(decisions: Decision[]) => void} handleDecisions
+ * @property {() => void} handleUnauthorized
+ */
+
+/** A WebSocket to one node. It reconnects, and polls the status while it is not subscribed. */
+export class NodeLink {
+  /**
+   * The last status, which is kept after a disconnection.
+   * @type {Status | null}
+   */
+  status = null;
+  /** @type {WebSocket | null} */
+  #socket = null;
+  /** @type {Map<number | null, (response: NodeResponse | null) => void>} */
+  #resolversById = new Map();
+  #nextId = 1;
+  #subscribed = false;
+  /** The node's clock minus this page's, or null before the connection's first status. */
+  #clockOffset = /** @type {number | null} */ (null);
+  /** Since when a status is owed; Infinity between polls. */
+  #waitStart = Infinity;
+  /** The time of the next connection attempt or poll. */
+  #nextActionTime = 0;
+  #url;
+  #token;
+  #listener;
+
+  /** @param {string} httpUrl @param {string} token @param {LinkListener} listener */
+  constructor(httpUrl, token, listener) {
+    this.#url = `${httpUrl.replace(/^http/, "ws")}/v1/websocket`;
+    this.#token = token;
+    this.#listener = listener;
+  }
+
+  isResponsive() {
+    return this.#clockOffset !== null && performance.now() - this.#waitStart < STATUS_TIMEOUT_MS;
+  }
+
+  runTimers() {
+    const now = performance.now();
+    if (now - this.#waitStart > CONNECTION_TIMEOUT_MS) this.#closeSocket();
+    if (this.#waitStart < Infinity || now < this.#nextActionTime) return;
+    if (this.#socket) this.#pollStatus();
+    else this.#openSocket();
+  }
+
+  /** @param {boolean} subscribed */
+  setSubscribed(subscribed) {
+    if (subscribed === this.#subscribed) return;
+    this.#subscribed = subscribed;
+    this.#sendMessage({ type: "subscribe", topics: subscribed ? ["status", "decisions"] : [] });
+    this.#waitStart = Math.min(this.#waitStart, performance.now());
+    if (!subscribed) this.#pollStatus();
+  }
+
+  /**
+   * Resolves to null if the connection closes first.
+   * @param {string} path
+   * @param {object} body
+   * @param {number} deadline The node refuses the request if it reads it after this page time.
+   */
+  sendPost(path, body, deadline) {
+    const deadline_ms = Math.floor(deadline + (this.#clockOffset ?? 0));
+    return this.#sendRequest({ path, body, deadline_ms });
+  }
+
+  /**
+   * Resolves to null unless the node answers with 200.
+   * @param {string} path
+   */
+  async fetchJson(path) {
+    const response = await this.#sendRequest({ method: "GET", path });
+    return response?.status === 200 ? response : null;
+  }
+
+  /** @param {object} fields @returns {Promise<NodeResponse | null>} */
+  #sendRequest(fields) {
+    const id = this.#nextId++;
+    this.#sendMessage({ type: "request", id, ...fields });
+    return new Promise((resolve) => this.#resolversById.set(id, resolve));
+  }
+
+  /** @param {object} message */
+  #sendMessage(message) {
+    this.#socket?.send(JSON.stringify(message));
+  }
+
+  #openSocket() {
+    this.#waitStart = performance.now();
+    this.#socket = new WebSocket(this.#url);
+    this.#socket.onopen = () => this.#sendMessage({ type: "authenticate", token: this.#token });
+    this.#socket.onmessage = (event) => this.#handleMessage(JSON.parse(event.data));
+    this.#socket.onclose = () => this.#closeSocket();
+  }
+
+  #closeSocket() {
+    if (!this.#socket) return;
+    this.#socket.onmessage = this.#socket.onclose = null;
+    this.#socket.close();
+    this.#socket = this.#clockOffset = null;
+    this.#subscribed = false;
+    this.#waitStart = Infinity;
+    this.#nextActionTime = performance.now() + RECONNECT_INTERVAL_MS;
+    for (const resolve of this.#resolversById.values()) resolve(null);
+    this.#resolversById.clear();
+  }
+
+  async #pollStatus() {
+    this.#waitStart = Math.min(this.#waitStart, performance.now());
+    const response = await this.fetchJson("/v1/status");
+    if (response) this.#storeStatus(/** @type {Status} */ (response.body), response.time_ms);
+  }
+
+  /** @param {Status} status @param {number} nodeTime */
+  #storeStatus(status, nodeTime) {
+    const now = performance.now();
+    this.status = status;
+    // The transit time makes the offset too low, so a deadline errs on the early side.
+    this.#clockOffset = nodeTime - now;
+    this.#waitStart = this.#subscribed ? now : Infinity;
+    this.#nextActionTime = now + POLL_INTERVAL_MS;
+  }
+
+  /** @param {NodeMessage} message */
+  #handleMessage(message) {
+    switch (message.type) {
+      case "welcome":
+        this.#listener.handleWelcome(message);
+        this.#pollStatus();
+        break;
+      case "response":
+        if (message.status === 401) this.#listener.handleUnauthorized();
+        this.#resolversById.get(message.id)?.(message);
+        this.#resolversById.delete(message.id);
+        break;
+      case "status":
+        this.#storeStatus(message.status, message.time_ms);
+        this.#listener.handleStatusEvent(this, message.status);
+        break;
+      case "decisions":
+        this.#listener.handleDecisions(message.decisions);
+        break;
+    }
+  }
+}

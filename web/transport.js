@@ -1,0 +1,115 @@
+import { bindSingleClick, getElement, setAttribute, setEnabled, setText } from "./dom.js";
+import { reportCommand, showFeedback } from "./feedback.js";
+
+/** A second GO within this time is a contact bounce or a double click. */
+const MIN_GO_INTERVAL_MS = 250;
+/** Panic and Stop need a second press within this time. */
+const CONFIRMATION_TIMEOUT_MS = 1500;
+/** A voter mutes if a panic is late, but cannot if it never receives the panic. */
+const PANIC_MUTE_DELAY_MS = 300;
+
+/**
+ * Calls `runCommand` on the second press, or on the first with Shift. No dialog has to be read or
+ * aimed at.
+ * @param {string} id
+ * @param {() => void} runCommand
+ */
+function bindConfirmedClick(id, runCommand) {
+  const button = getElement(id);
+  let timer = 0;
+  button.addEventListener("click", (event) => {
+    const confirmed = event.shiftKey || button.classList.contains("confirming");
+    button.classList.toggle("confirming", !confirmed);
+    clearTimeout(timer);
+    timer = setTimeout(() => button.classList.remove("confirming"), CONFIRMATION_TIMEOUT_MS);
+    if (confirmed) runCommand();
+  });
+}
+
+/** GO and the other buttons at the bottom of the page. */
+export class Transport {
+  /** @type {Status | undefined} */
+  #status;
+  /** @type {ListStatus | undefined} */
+  #list;
+  #lastGoTime = -Infinity;
+  #goPending = false;
+  #sender;
+
+  /** @param {import("./command_sender.js").CommandSender} sender */
+  constructor(sender) {
+    this.#sender = sender;
+    getElement("go").addEventListener("click", () => this.#sendGo());
+    for (const direction of ["previous", "next"]) {
+      getElement(direction).addEventListener("click", () =>
+        this.#sendListCommand("Playhead", `/v1/playhead/${direction}`),
+      );
+    }
+    bindSingleClick("back", () => this.#sendListCommand("Back", "/v1/back"));
+    bindSingleClick("pause", () => {
+      if (this.#status?.paused) this.#sendCommand("Resume", "/v1/resume");
+      else this.#sendCommand("Pause", "/v1/pause");
+    });
+    bindSingleClick("chase", () => {
+      if (this.#status?.chase_armed) this.#sendCommand("Disarm chase", "/v1/chase/disarm");
+      else this.#sendCommand("Arm chase", "/v1/chase/arm");
+    });
+    getElement("mute").addEventListener("click", () =>
+      reportCommand("Mute", sender.sendSinkCommand("/v1/mute")),
+    );
+    bindConfirmedClick("stop", () => this.#sendCommand("Stop", "/v1/stop"));
+    bindConfirmedClick("panic", () => this.#sendPanic());
+  }
+
+  /**
+   * @param {Status} status
+   * @param {ListStatus | undefined} list
+   * @param {import("./main.js").Permissions} permissions
+   */
+  render(status, list, permissions) {
+    this.#status = status;
+    this.#list = list;
+    const emptyLabel = list ? "End of list" : status.show ? "No show loaded" : "No voter";
+    setText(getElement("next-number"), list?.next_cue?.number ?? "");
+    setText(getElement("next-label"), list?.next_cue?.label ?? emptyLabel);
+    setText(getElement("pause").children[0], status.paused ? "Resume" : "Pause");
+    setAttribute(getElement("pause"), "data-lit", Boolean(status.paused));
+    setText(getElement("chase").children[0], status.chase_armed ? "Disarm" : "Arm");
+    setAttribute(getElement("mute"), "data-lit", status.muted);
+    setEnabled(getElement("go"), permissions.loggedCommands && Boolean(list?.next_cue));
+    for (const id of ["previous", "next", "back", "pause", "chase", "stop"]) {
+      setEnabled(getElement(id), permissions.loggedCommands);
+    }
+    for (const id of ["mute", "panic"]) setEnabled(getElement(id), permissions.emergencyCommands);
+  }
+
+  /** @param {string} name @param {string} path @param {object} [fields] */
+  #sendCommand(name, path, fields) {
+    return reportCommand(name, this.#sender.sendLoggedCommand(path, fields));
+  }
+
+  /** @param {string} name @param {string} path */
+  #sendListCommand(name, path) {
+    return this.#sendCommand(name, path, { list: this.#list?.name });
+  }
+
+  async #sendGo() {
+    // An operator who sees no reaction presses again, and does not mean the following cue.
+    if (this.#goPending) {
+      showFeedback("warning", "GO ignored: the previous GO has no result yet");
+    } else if (performance.now() - this.#lastGoTime < MIN_GO_INTERVAL_MS) {
+      showFeedback("warning", `GO ignored: within ${MIN_GO_INTERVAL_MS} ms of the previous GO`);
+    } else {
+      this.#lastGoTime = performance.now();
+      this.#goPending = true;
+      await this.#sendListCommand("GO", "/v1/go");
+      this.#goPending = false;
+    }
+  }
+
+  async #sendPanic() {
+    const timer = setTimeout(() => this.#sender.sendSinkCommand("/v1/mute"), PANIC_MUTE_DELAY_MS);
+    const result = await this.#sendCommand("Panic", "/v1/panic");
+    if (result.status === "acknowledged") clearTimeout(timer);
+  }
+}
