@@ -16,7 +16,7 @@ include(cmake/components.cmake)
 # A component depends only on components listed before it.
 foreach(component
     base model wire timeline cuelist storage clock feed consensus sequencer voter player sink
-    system parsing showfile media config runtime staging transfer web control daemon client verify rehearsal cli)
+    system parsing showfile media config runtime staging transfer web control daemon client verify report rehearsal cli)
   add_subdirectory(src/${component})
 endforeach()
 add_subdirectory(sim)

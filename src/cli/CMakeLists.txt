@@ -8,6 +8,7 @@ cuelock_add_component(cli DEPENDS
   cuelock_staging
 
   # Audit
+  cuelock_report
   cuelock_verify
 
   # Rehearsal

@@ -24,6 +24,7 @@ void add_recover_command(CLI::App& program);
 
 // Audit
 void add_verify_command(CLI::App& program);
+void add_report_command(CLI::App& program);
 void add_export_command(CLI::App& program);
 
 }  // namespace cuelock

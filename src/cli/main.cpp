@@ -32,6 +32,7 @@ ExitStatus run_program(int argument_count, char** arguments) {
 
   // Audit
   add_verify_command(program);
+  add_report_command(program);
   add_export_command(program);
 
   try {
