@@ -2,8 +2,12 @@
 
 #include "cli/commands.h"
 #include "cli/rehearsal_options.h"
+#include "cli/up_command.h"
+#include "control/staged_media.h"
 #include "rehearsal/demo.h"
+#include "rehearsal/errors.h"
 #include "runtime/scheduling.h"
+#include "verify/evidence_files.h"
 
 namespace cuelock {
 namespace {
@@ -14,6 +18,7 @@ struct DemoOptions {
   RehearsalOptions rehearsal{.strict = true};
   std::optional<std::size_t> surface_count;
   int duration_seconds = 60;
+  bool stay = false;
 };
 
 /// A container's CPU quota can be lower than its number of allowed cores.
@@ -23,6 +28,30 @@ std::size_t count_usable_cores() {
   std::size_t period = 0;
   if (!(std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period)) return core_count;
   return std::clamp<std::size_t>(quota / period, 1, core_count);
+}
+
+void restart_for_operator(LocalCluster& cluster, const TerminationSignal& termination) {
+  const ClusterConfig& config = cluster.get_config();
+  const auto history_path = config.directory / kHistoryFileName;
+  auto history = unwrap_result(read_history_file(history_path, load_name_index(config)));
+  history.complete = false;  // It will lack the operator's requests.
+  unwrap_result(write_history_file(history_path, history, config.rig));
+  fmt::print("\nRestarting the cluster. It returns muted; press Resume in the console.\n");
+  std::ignore = supervise_nodes(cluster, unwrap_result(config.list_local_nodes()), termination);
+}
+
+RehearsalResult run_demo_script(Rehearsal& rehearsal, const DemoOptions& options,
+                                const TerminationSignal& termination) {
+  ProgressDisplay& progress = rehearsal.get_progress();
+  const ClusterConfig& config = rehearsal.get_cluster().get_config();
+  // The verifier accepts only the script's requests, so this link is a viewer's.
+  progress.print_event("Console: " + format_console_url(config, config.viewer_token));
+  progress.print_event("       Its token is in " + (config.directory / "viewer.token").string());
+  auto result = run_demo_show(rehearsal, options.duration_seconds * 1s);
+  progress.print_text("\n" + format_summary(result, result.has_passed() ? "passed" : "FAILED"));
+  if (options.stay && result.has_passed())
+    restart_for_operator(rehearsal.get_cluster(), termination);
+  return result;
 }
 
 Result<ExitStatus> run_demo(DemoOptions options) {
@@ -40,10 +69,9 @@ Result<ExitStatus> run_demo(DemoOptions options) {
   options.rehearsal.cluster.surface_count = surface_count;
 
   const auto result = run_rehearsal(options.rehearsal, termination, progress, [&](auto& rehearsal) {
-    return run_demo_show(rehearsal, options.duration_seconds * 1s);
+    return run_demo_script(rehearsal, options, termination);
   });
   if (!result) return tl::unexpected(result.error());
-  progress.print_text("\n" + format_summary(*result, result->has_passed() ? "passed" : "FAILED"));
   return result->has_passed() ? ExitStatus::kSuccess : ExitStatus::kFailure;
 }
 
@@ -63,6 +91,8 @@ void add_demo_command(CLI::App& program) {
                   "Length of the show in seconds; its faults take about 6 s in any case")
       ->capture_default_str()
       ->check(CLI::Range(1, kMaxDurationSeconds));
+  command.add_flag("--stay", options->stay,
+                   "After the report, restart the cluster for the operator console until Ctrl-C");
   add_rehearsal_options(command, options->rehearsal);
 }
 

@@ -1,10 +1,12 @@
+#include "cli/up_command.h"
+
+#include <unistd.h>
+
 #include <csignal>
 #include <cstdio>
 #include <memory>
 
 #include "cli/commands.h"
-#include "runtime/local_cluster.h"
-#include "system/notifier.h"
 
 namespace cuelock {
 namespace {
@@ -18,6 +20,9 @@ void print_started_nodes(const LocalCluster& cluster, std::span<const NodeId> no
   for (const NodeConfig& node : config.nodes) {
     if (node.role != Role::kPlayer) fmt::print("  {:8} {}\n", node.name, node.get_http_url());
   }
+  fmt::print("Console: {}\n  Its token is in {}\n",
+             format_console_url(config, config.operator_token),
+             (config.directory / "operator.token").string());
   fmt::print("Press Ctrl-C to stop them.\n");
   std::ignore = std::fflush(stdout);
 }
@@ -32,23 +37,34 @@ Result<ExitStatus> run_up(const std::filesystem::path& directory) {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   const TerminationSignal termination;
   LocalCluster cluster(*config);
-  cluster.start_nodes(*nodes);
-  print_started_nodes(cluster, *nodes);
+  return supervise_nodes(cluster, *nodes, termination);
+}
 
-  std::size_t running_count = nodes->size();
+}  // namespace
+
+std::string format_console_url(const ClusterConfig& config, std::string_view token) {
+  const auto url = config.nodes.front().get_http_url() + "/";
+  return ::isatty(STDOUT_FILENO) == 1 ? fmt::format("{}#token={}", url, token) : url;
+}
+
+ExitStatus supervise_nodes(LocalCluster& cluster, const std::vector<NodeId>& nodes,
+                           const TerminationSignal& termination) {
+  const ClusterConfig& config = cluster.get_config();
+  cluster.start_nodes(nodes);
+  print_started_nodes(cluster, nodes);
+
+  std::size_t running_count = nodes.size();
   while (!termination.wait_for(kExitPollInterval)) {
     for (const auto& [node, description] : cluster.reap_exited_nodes()) {
       print_error(fmt::format("{0} {1}; see {2}. Restart it with: cuelock node {3} {0}",
-                              config->get_node(node).name, description,
-                              cluster.get_log_path(node).string(), directory.string()));
+                              config.get_node(node).name, description,
+                              cluster.get_log_path(node).string(), config.directory.string()));
       --running_count;
     }
     if (running_count == 0) return ExitStatus::kFailure;
   }
   return ExitStatus::kSuccess;
 }
-
-}  // namespace
 
 void add_up_command(CLI::App& program) {
   auto directory = std::make_shared<std::filesystem::path>();
