@@ -21,7 +21,7 @@ std::optional<Id> find_by_name(const std::vector<Item>& items, std::string_view 
 }  // namespace
 
 std::string NodeConfig::get_http_url() const {
-  return fmt::format("http://{}:{}", host, http_port);
+  return fmt::format("{}://{}:{}", uses_tls ? "https" : "http", host, http_port);
 }
 
 std::filesystem::path ClusterConfig::get_marker_path(std::string_view name) const {

@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "config/control_config.h"
+#include "config/tls_files.h"
 #include "media/chunk_table.h"
 #include "model/host_table.h"
 #include "model/rig.h"
@@ -53,8 +54,9 @@ struct NodeConfig {
   bool verify_media = true;
   /// A player's own rate, in place of a share of ClusterConfig::verify_rate.
   std::optional<std::int64_t> verify_rate;
+  bool uses_tls = false;
 
-  /// "http://host:port", without a trailing slash.
+  /// "http://host:port" or "https://host:port", without a trailing slash.
   [[nodiscard]] std::string get_http_url() const;
 };
 
@@ -84,6 +86,7 @@ struct ClusterConfig {
   std::int64_t verify_rate = kDefaultVerifyRate;
   std::int64_t repair_rate = kDefaultRepairRate;
   ControlConfig control;
+  std::optional<TlsFiles> tls;
 
   ClusterKey cluster_key{};
   ClusterKey maintenance_key{};

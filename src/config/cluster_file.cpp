@@ -84,6 +84,7 @@ std::vector<std::string_view> list_node_keys(Role role) {
 /// Overrides the defaults in `node`.
 NodeConfig read_node(const TableReader& table, const ClusterConfig& config, NodeConfig node,
                      ResourceRegistry& registry) {
+  node.uses_tls = config.tls.has_value();
   node.host = table.get_string("host");
   check_host_address(table, "host", node.host);
 
@@ -262,8 +263,9 @@ void read_cluster_table(const TableReader& root, ClusterConfig& config) {
   root.reject_unknown_keys({"version", "cluster_id", "frame_rate", "lead_frames",
                             "render_window_us", "decode_us", "split_player_cores",
                             "verify_mb_per_second", "repair_mb_per_second", "frame_log_budget_mb",
-                            "profile", "surfaces", "nodes", "spares", "control"});
+                            "profile", "surfaces", "nodes", "spares", "control", "tls"});
   read_settings(root, config);
+  if (root.contains("tls")) config.tls = read_tls_files(root.get_table("tls"), config.directory);
   config.rig.surfaces = read_surfaces(root);
   read_nodes(root, config);
   config.control = read_control_config(root, config);
