@@ -42,12 +42,11 @@ CLI::App& add_action(CLI::App& parent, boost::json::object& action, const std::s
   command.fallthrough();
   command.footer(fmt::format("The options of `cuelock cue --help` also apply.\n\n{}", kExamples));
   const auto set_surfaces = [&action](const std::vector<std::string>& names) {
-    const bool is_all = names.size() == 1 && names.front() == "all";
-    action["surfaces"] = is_all ? boost::json::value("all") : boost::json::value_from(names);
+    action["surfaces"] = boost::json::value_from(names);
   };
   command
       .add_option_function<std::vector<std::string>>("--surfaces", set_surfaces,
-                                                     "Comma-separated surface names, or all")
+                                                     "Comma-separated surfaces or groups, or all")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->required();
@@ -75,6 +74,9 @@ void add_actions(CLI::App& command, boost::json::object& action) {
   add_field_option<std::int64_t>(fade, "--duration-frames", action, "duration_frames",
                                  "Length of the fade; 0 is immediate")
       ->required();
+
+  CLI::App& level = add_action(command, action, "level", "Set the fader of a layer");
+  add_field_option<double>(level, "LEVEL", action, "level", "0 to 1")->required();
 }
 
 }  // namespace
@@ -85,13 +87,7 @@ void add_cue_command(CLI::App& program) {
                                   [options] { return run_cue(*options); });
   command.require_subcommand(0, 1)->footer(kExamples);
   add_submission_options(command, options->submission);
-  auto& fields = options->submission.fields;
-  add_field_option<std::int64_t>(command, "--at-frame", fields, "at_frame",
-                                 "Run at this show frame");
-  add_field_option<std::int64_t>(command, "--delay-frames", fields, "delay_frames",
-                                 "Run this many frames after the cue is received");
-  add_field_option<std::int64_t>(command, "--max-delay-frames", fields, "max_delay_frames",
-                                 "Refuse rather than defer by more than this (default: 60)");
+  add_timing_options(command, options->submission);
   command
       .add_option("--file", options->file,
                   "Send the cues in a JSON or JSON Lines file; - is standard input")

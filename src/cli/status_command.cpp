@@ -1,18 +1,22 @@
+#include <unistd.h>
+
 #include <boost/json/serialize.hpp>
 
 #include "cli/commands.h"
 #include "client/cluster_client.h"
 #include "client/report_format.h"
-#include "control/status_json.h"
+#include "system/notifier.h"
 
 namespace cuelock {
 namespace {
 
 constexpr int kMaxTimeoutSeconds = 86'400;
+constexpr Duration kWatchInterval = 500ms;
 
 struct StatusOptions {
   std::filesystem::path directory;
   bool json = false;
+  bool watch = false;
   std::string node_name;
   std::string wait_condition;
   int timeout_seconds = 30;
@@ -20,14 +24,23 @@ struct StatusOptions {
 
 Result<NodeStatus> fetch_status(const ClusterClient& client, std::optional<NodeId> node,
                                 const StatusOptions& options) {
-  if (node) {
-    return client.get_node_status(*node).map(
-        [id = *node](const ClusterStatus& status) { return NodeStatus{id, status}; });
-  }
+  if (node) return client.fetch_status(*node);
   if (options.wait_condition.empty()) return client.get_status();
   return client.wait_until(
       options.wait_condition == "ready" ? &ClusterStatus::ready : &ClusterStatus::redundant,
       std::chrono::seconds(options.timeout_seconds));
+}
+
+ExitStatus print_status(const Result<NodeStatus>& report, const StatusOptions& options,
+                        const Rig& rig) {
+  constexpr std::string_view kClearScreen = "\x1b[H\x1b[2J";
+  if (options.watch && !options.json && ::isatty(STDOUT_FILENO) != 0) fmt::print(kClearScreen);
+  if (report)
+    fmt::print("{}", options.json ? serialize(report->json) + "\n" : format_status(*report, rig));
+  std::fflush(stdout);
+  if (report) return ExitStatus::kSuccess;
+  print_error(report.error().message);
+  return ExitStatus::kFailure;
 }
 
 Result<ExitStatus> run_status(const StatusOptions& options) {
@@ -39,13 +52,12 @@ Result<ExitStatus> run_status(const StatusOptions& options) {
     return make_error("--node is \"{}\"; it must be sink, or voter-0 to voter-{}",
                       options.node_name, rig.voter_count - 1);
   }
-  const auto report = fetch_status(ClusterClient(*config), node, options);
-  if (!report) {
-    print_error(report.error().message);
-    return ExitStatus::kFailure;
-  }
-  fmt::print("{}", options.json ? serialize(encode_status(report->status, report->node, rig)) + "\n"
-                                : format_status(report->status, report->node, rig));
+  const ClusterClient client(*config);
+  if (!options.watch) return print_status(fetch_status(client, node, options), options, rig);
+  const TerminationSignal termination;
+  do {
+    print_status(fetch_status(client, node, options), options, rig);
+  } while (!termination.wait_for(kWatchInterval));
   return ExitStatus::kSuccess;
 }
 
@@ -65,8 +77,11 @@ void add_status_command(CLI::App& program) {
       ->check(CLI::Range(0, kMaxTimeoutSeconds))
       ->capture_default_str()
       ->needs("--wait");
+  command.add_flag("--watch", options->watch, "Repeat twice a second until interrupted")
+      ->excludes("--wait");
   command.footer(R"(Examples:
   cuelock status --cluster arena
+  cuelock status --watch
   cuelock status --node sink --json
   cuelock status --wait redundant --timeout 10)");
 }

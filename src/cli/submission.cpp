@@ -1,6 +1,7 @@
 #include "cli/submission.h"
 
 #include <boost/json/serialize.hpp>
+#include <future>
 
 #include "client/cluster_client.h"
 #include "client/cue_file.h"
@@ -10,6 +11,23 @@
 #include "control/staged_media.h"
 
 namespace cuelock {
+namespace {
+
+/// A voter does the same, but there may be none that answers.
+Result<Reply> submit_or_mute(const ClusterClient& client, const Request& panic) {
+  constexpr Duration kPanicTimeout = 100ms;
+  const auto reply =
+      std::async(std::launch::async, [&] { return client.submit_request(panic); }).share();
+  if (reply.wait_for(kPanicTimeout) != std::future_status::ready || !is_acknowledged(reply.get())) {
+    print_error(fmt::format("the panic was not acknowledged within {} ms, {}", kPanicTimeout / 1ms,
+                            is_acknowledged(client.send_sink_command(SinkVerb::kMute))
+                                ? "so the outputs are muted; `cuelock restore` ends that"
+                                : "and the sink did not confirm a mute"));
+  }
+  return reply.get();
+}
+
+}  // namespace
 
 void add_submission_options(CLI::App& command, SubmissionOptions& options) {
   add_cluster_option(command, options.directory);
@@ -20,21 +38,35 @@ void add_submission_options(CLI::App& command, SubmissionOptions& options) {
                                 "Name of the sender, for the cue log");
 }
 
+void add_timing_options(CLI::App& command, SubmissionOptions& options) {
+  auto& fields = options.fields;
+  add_field_option<std::int64_t>(command, "--at-frame", fields, "at_frame",
+                                 "Run at this show frame");
+  add_field_option<std::int64_t>(command, "--delay-frames", fields, "delay_frames",
+                                 "Run this many frames after the cue is received");
+  add_field_option<std::int64_t>(command, "--max-delay-frames", fields, "max_delay_frames",
+                                 "Refuse rather than defer by more than this (default: 60)");
+}
+
 Result<ExitStatus> submit_requests(const SubmissionOptions& options,
                                    const RequestSource& make_requests) {
   const auto config = load_cluster_config(options.directory);
   if (!config) return tl::unexpected(config.error());
-  const auto requests = make_requests(load_name_index(*config));
+  const ClusterClient client(*config);
+  auto names = load_name_index(*config);
+  auto requests = make_requests(names);
+  if (!requests && client.add_surface_groups(names)) requests = make_requests(names);
   if (!requests) return tl::unexpected(requests.error());
 
-  const ClusterClient client(*config);
-  const auto replies = requests->size() == 1 ? std::vector{client.submit_request(requests->front())}
-                                             : client.submit_cues(*requests);
+  const bool is_panic =
+      has_verb(requests->front(), [](TransportVerb verb) { return verb == TransportVerb::kPanic; });
+  const auto replies = is_panic ? std::vector{submit_or_mute(client, requests->front())}
+                                : client.submit_cues(*requests);
   auto exit_status = ExitStatus::kSuccess;
   for (std::size_t index = 0; index < replies.size(); ++index) {
     const auto& request_id = (*requests)[index].request_id;
     const auto& reply = replies[index];
-    if (!reply || reply->status != ReplyStatus::kAcknowledged) exit_status = ExitStatus::kFailure;
+    if (!is_acknowledged(reply)) exit_status = ExitStatus::kFailure;
     if (!reply) {
       print_error(fmt::format("{} did not run: {}", request_id, reply.error().message));
     } else if (options.json) {

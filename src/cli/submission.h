@@ -1,6 +1,6 @@
 #pragma once
 
-// The parts shared by the commands that send requests: cue, cancel and surface.
+// The parts shared by the commands that send requests.
 
 #include <boost/json/object.hpp>
 #include <functional>
@@ -33,6 +33,8 @@ CLI::Option* add_field_option(CLI::App& command, const std::string& name,
 
 /// --cluster, --json, --request-id and --console.
 void add_submission_options(CLI::App& command, SubmissionOptions& options);
+/// --at-frame, --delay-frames and --max-delay-frames.
+void add_timing_options(CLI::App& command, SubmissionOptions& options);
 
 using RequestSource = std::function<Result<std::vector<Request>>(const NameIndex&)>;
 

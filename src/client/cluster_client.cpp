@@ -11,6 +11,7 @@
 #include "control/request_json.h"
 #include "control/staged_media.h"
 #include "control/status_json.h"
+#include "control/surface_json.h"
 #include "system/clock.h"
 
 namespace cuelock {
@@ -19,6 +20,8 @@ namespace {
 constexpr Duration kGetTimeout = 500ms;
 /// A voter answers every request within 2 s.
 constexpr Duration kPostTimeout = 2500ms;
+/// For loading or exporting the largest show.
+constexpr Duration kShowTimeout = 60s;
 constexpr Duration kRetryInterval = 20ms;
 
 /// The body of a successful response, or else the server's message as an error.
@@ -41,7 +44,6 @@ std::string describe_problems(const Result<NodeStatus>& latest, const Rig& rig) 
 
 /// What the attempts so far have established about one request.
 struct ClusterClient::Submission {
-  const Request& request;
   Result<Reply> result = make_error("no voter was tried");
   bool decided = false;
 
@@ -68,11 +70,74 @@ Result<Reply> ClusterClient::submit_request(const Request& request, Duration ret
 
 std::vector<Result<Reply>> ClusterClient::submit_cues(std::span<const Request> cues,
                                                       Duration retry_duration) const {
-  std::vector<Submission> submissions;
-  std::vector<Submission*> undecided;
-  submissions.reserve(cues.size());
-  undecided.reserve(cues.size());
-  for (const auto& cue : cues) undecided.push_back(&submissions.emplace_back(Submission{cue}));
+  return submit_until_decided(cues.size(), retry_duration, [&](NodeId voter, auto indexes) {
+    boost::json::array bodies;
+    for (const auto index : indexes)
+      bodies.emplace_back(encode_request(cues[index], names_.get_rig()));
+    return call_node(voter, get_request_path(cues.front()),
+                     bodies.size() == 1 ? serialize(bodies.front()) : serialize(bodies));
+  });
+}
+
+Result<Reply> ClusterClient::load_show(std::string_view text, Duration retry_duration) const {
+  const auto send_show = [&](NodeId voter, auto /*indexes*/) {
+    return call_node(voter, get_route(Endpoint::kLoadShow).path, std::string(text));
+  };
+  return submit_until_decided(1, retry_duration, send_show).front();
+}
+
+Result<std::string> ClusterClient::export_show() const {
+  auto response = get_from_voter(get_route(Endpoint::kShowFile).path);
+  if (!response) return tl::unexpected(response.error());
+  if (response->status / 100 == 2) return std::move(response->body);
+  return tl::unexpected(parse_successful_response(*response).error());
+}
+
+Result<> ClusterClient::add_surface_groups(NameIndex& names) const {
+  const auto show =
+      get_from_voter(get_route(Endpoint::kShow).path).and_then(parse_successful_response);
+  if (!show) return tl::unexpected(show.error());
+  ObjectReader reader(*show);
+  const auto groups = reader.read_objects<SurfaceGroup>("surface_groups", [&](const auto& json) {
+    ObjectReader group(json);
+    return group.make_result(SurfaceGroup{std::string(group.read_string("name")),
+                                          read_surfaces(group, "surfaces", names)});
+  });
+  return reader.make_result(groups).map(
+      [&](const auto& valid) { names.set_surface_groups(valid); });
+}
+
+Result<HttpResponse> ClusterClient::get_from_voter(std::string_view path) const {
+  return get_status().and_then(
+      [&](const NodeStatus& source) { return call_node(source.node, path); });
+}
+
+Result<Reply> ClusterClient::send_sink_command(SinkVerb verb, NodeId player) const {
+  using enum Endpoint;
+  /// Indexed by SinkVerb.
+  constexpr std::array kEndpoints{kMute, kRestore, kTakeover, kDrain, kDrain};
+  const Route& route = get_route(kEndpoints.at(static_cast<std::size_t>(verb)));
+  boost::json::object body;
+  if (route.reads_json()) body["player"] = config_.rig.get_node_name(player);
+  if (route.endpoint == kDrain) body["drained"] = verb == SinkVerb::kDrain;
+  const auto send_command = [&](NodeId node) {
+    return call_node(node, route.path, serialize(body))
+        .and_then([](const auto& response) { return parse_json(response.body); })
+        .and_then([&](const auto& json) { return decode_reply(json, names_); });
+  };
+  auto reply = send_command(config_.rig.get_sink());
+  for (const auto voter : config_.rig.list_nodes(Role::kVoter)) {
+    if (!reply && probe_voter(voter)) reply = send_command(voter);
+  }
+  return reply;
+}
+
+std::vector<Result<Reply>> ClusterClient::submit_until_decided(std::size_t request_count,
+                                                               Duration retry_duration,
+                                                               const Sender& send_requests) const {
+  std::vector<Submission> submissions(request_count);
+  std::vector<std::size_t> undecided(request_count);
+  std::iota(undecided.begin(), undecided.end(), 0);
 
   const auto deadline = read_monotonic_clock() + retry_duration;
   const auto voter_count = config_.rig.voter_count;
@@ -81,69 +146,78 @@ std::vector<Result<Reply>> ClusterClient::submit_cues(std::span<const Request> c
       if (read_monotonic_clock() >= deadline) break;
       std::this_thread::sleep_for(kRetryInterval);
     }
-    submit_to_voter(NodeId(attempt_index % voter_count), undecided);
-    std::erase_if(undecided, std::mem_fn(&Submission::decided));
+    submit_to_voter(NodeId(attempt_index % voter_count), undecided, send_requests, submissions);
+    std::erase_if(undecided, [&](std::size_t index) { return submissions[index].decided; });
   }
   std::vector<Result<Reply>> results;
   std::ranges::transform(submissions, std::back_inserter(results), &Submission::result);
   return results;
 }
 
-void ClusterClient::submit_to_voter(NodeId voter, std::span<Submission* const> submissions) const {
-  // The kernel accepts connections for a stalled voter. Without this probe the request would wait
-  // for the whole POST timeout, and could still run whenever that voter resumes.
-  if (const auto probe = call_node(voter, kStatusPath); !probe) {
-    for (auto* submission : submissions) {
-      if (submission->result) continue;
-      submission->result = make_error("no voter is reachable; {}", probe.error().message);
+Result<HttpResponse> ClusterClient::probe_voter(NodeId voter) const {
+  return call_node(voter, get_route(Endpoint::kRig).path);
+}
+
+void ClusterClient::submit_to_voter(NodeId voter, std::span<const std::size_t> indexes,
+                                    const Sender& send_requests,
+                                    std::vector<Submission>& submissions) const {
+  if (const auto probe = probe_voter(voter); !probe) {
+    for (const auto index : indexes) {
+      if (submissions[index].result) continue;
+      submissions[index].result = make_error("no voter is reachable; {}", probe.error().message);
     }
     return;
   }
-  boost::json::array bodies;
-  for (const auto* submission : submissions) {
-    bodies.emplace_back(encode_request(submission->request, names_.get_rig()));
-  }
-  const auto json = call_node(voter, get_request_path(submissions.front()->request),
-                              bodies.size() == 1 ? serialize(bodies.front()) : serialize(bodies))
-                        .and_then([](const auto& response) { return parse_json(response.body); });
-  for (std::size_t index = 0; index < submissions.size(); ++index) {
+  const auto json = send_requests(voter, indexes).and_then([](const auto& response) {
+    return parse_json(response.body);
+  });
+  for (std::size_t reply_index = 0; reply_index < indexes.size(); ++reply_index) {
+    auto& submission = submissions[indexes[reply_index]];
     if (!json) {
-      submissions[index]->record_attempt(Reply{.status = ReplyStatus::kUnconfirmed});
-    } else {
-      const auto& reply = json->is_array() ? json->at(index) : *json;
-      submissions[index]->record_attempt(decode_reply(reply, names_));
-      // Another voter may have the manifest.
-      if (ObjectReader(reply).read_string("reason") == kManifestMissingCode) {
-        submissions[index]->decided = false;
-      }
+      submission.record_attempt(Reply{.status = ReplyStatus::kUnconfirmed});
+      continue;
     }
+    const auto& reply = json->is_array() ? json->at(reply_index) : *json;
+    submission.record_attempt(decode_reply(reply, names_));
+    // Another voter may have the manifest.
+    if (ObjectReader(reply).read_string("reason") == kManifestMissingCode)
+      submission.decided = false;
   }
 }
 
 Result<> ClusterClient::force_recovery(NodeId voter) const {
-  const auto json = call_node(voter, kRecoverPath, "").and_then(parse_successful_response);
+  const auto json =
+      call_node(voter, get_route(Endpoint::kRecover).path, "").and_then(parse_successful_response);
   if (!json) return tl::unexpected(json.error());
   return {};
 }
 
 Result<ClusterStatus> ClusterClient::get_node_status(NodeId node) const {
-  return call_node(node, kStatusPath)
-      .and_then(parse_successful_response)
-      .and_then([&](const auto& json) { return decode_status(json, names_); });
+  return fetch_status(node).map([](const NodeStatus& report) { return report.status; });
+}
+
+Result<NodeStatus> ClusterClient::fetch_status(NodeId node) const {
+  auto json = call_node(node, kStatusPath).and_then(parse_successful_response);
+  if (!json) return tl::unexpected(json.error());
+  return decode_status(*json, names_).map([&](const ClusterStatus& status) {
+    return NodeStatus{node, status, std::move(*json)};
+  });
 }
 
 Result<NodeStatus> ClusterClient::get_status() const {
   std::optional<NodeStatus> fallback;
   std::string errors;
   for (NodeId node; node <= config_.rig.get_sink(); ++node) {
-    const auto status = get_node_status(node);
-    if (!status) {
-      errors += fmt::format("\n  {}: {}", config_.rig.get_node_name(node), status.error().message);
-    } else if (status->leader && status->standing == Standing::kAdmitted) {
-      return NodeStatus{node, *status};
-    } else if (!fallback ||
-               (!status->leader && status->standing && status->standing != Standing::kAdmitted)) {
-      fallback = {node, *status};
+    auto report = fetch_status(node);
+    if (!report) {
+      errors += fmt::format("\n  {}: {}", config_.rig.get_node_name(node), report.error().message);
+      continue;
+    }
+    const ClusterStatus& status = report->status;
+    if (status.leader && status.standing == Standing::kAdmitted) return report;
+    if (!fallback ||
+        (!status.leader && status.standing && status.standing != Standing::kAdmitted)) {
+      fallback = std::move(*report);
     }
   }
   if (fallback) return *fallback;
@@ -168,8 +242,13 @@ Result<HttpResponse> ClusterClient::call_node(NodeId node, std::string_view path
                                               std::optional<std::string> body) const {
   const auto& server = config_.get_node(node);
   const auto timeout = body ? kPostTimeout : kGetTimeout;
-  return send_http_request(
-      {server.host, server.http_port, path, config_.operator_token, std::move(body), timeout});
+  HttpCall call{server.host,     server.http_port, path, config_.operator_token,
+                std::move(body), timeout};
+  if (path.starts_with(get_route(Endpoint::kShow).path)) call.timeout = kShowTimeout;
+  // The sink answers at once, and a mute must soon try the voters instead.
+  if (node == config_.rig.get_sink()) call.timeout = kGetTimeout;
+  if (config_.tls) call.tls_authority = config_.tls->authority;
+  return send_http_request(call);
 }
 
 }  // namespace cuelock

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/json/value.hpp>
 #include <functional>
 #include <span>
 #include <vector>
@@ -7,6 +8,7 @@
 #include "config/cluster_config.h"
 #include "control/http_response.h"
 #include "control/name_index.h"
+#include "model/message.h"
 #include "model/reply.h"
 #include "model/request.h"
 #include "model/status.h"
@@ -18,7 +20,13 @@ inline constexpr Duration kDefaultRetryDuration = 3s;
 struct NodeStatus {
   NodeId node;
   ClusterStatus status;
+  /// The whole response, which also describes the show.
+  boost::json::value json;
 };
+
+[[nodiscard]] inline bool is_acknowledged(const Result<Reply>& reply) {
+  return reply && reply->status == ReplyStatus::kAcknowledged;
+}
 
 /// A blocking client of a running cluster. It has no mutable state, so threads may share it.
 class ClusterClient {
@@ -36,11 +44,23 @@ class ClusterClient {
   [[nodiscard]] std::vector<Result<Reply>> submit_cues(
       std::span<const Request> cues, Duration retry_duration = kDefaultRetryDuration) const;
 
+  /// Asks the sink itself, so it needs no voter, and then the voters in turn.
+  [[nodiscard]] Result<Reply> send_sink_command(SinkVerb verb, NodeId player = {}) const;
+
+  /// Loads the text of a show file, with the retries of submit_request.
+  [[nodiscard]] Result<Reply> load_show(std::string_view text,
+                                        Duration retry_duration = kDefaultRetryDuration) const;
+  /// The loaded show as a show file, from the voter that get_status selects.
+  [[nodiscard]] Result<std::string> export_show() const;
+  /// Adds the surface groups of the loaded show to `names`.
+  [[nodiscard]] Result<> add_surface_groups(NameIndex& names) const;
+
   /// Permits a forced election on `voter`.
   [[nodiscard]] Result<> force_recovery(NodeId voter) const;
 
   /// `node` is a voter or the sink.
   [[nodiscard]] Result<ClusterStatus> get_node_status(NodeId node) const;
+  [[nodiscard]] Result<NodeStatus> fetch_status(NodeId node) const;
   /// From the first admitted voter that knows a leader. Otherwise from a recovering voter without
   /// one, whose alarm explains forced recovery, or from the first node that answers.
   [[nodiscard]] Result<NodeStatus> get_status() const;
@@ -54,7 +74,17 @@ class ClusterClient {
 
   [[nodiscard]] Result<HttpResponse> call_node(NodeId node, std::string_view path,
                                                std::optional<std::string> body = {}) const;
-  void submit_to_voter(NodeId voter, std::span<Submission* const> submissions) const;
+  [[nodiscard]] Result<HttpResponse> get_from_voter(std::string_view path) const;
+  /// The kernel accepts connections for a stalled voter. Without this probe a request would wait
+  /// for its whole timeout, and could still run whenever that voter resumes.
+  [[nodiscard]] Result<HttpResponse> probe_voter(NodeId voter) const;
+  /// Sends the requests with these indexes to a voter.
+  using Sender = std::function<Result<HttpResponse>(NodeId, std::span<const std::size_t>)>;
+  [[nodiscard]] std::vector<Result<Reply>> submit_until_decided(std::size_t request_count,
+                                                                Duration retry_duration,
+                                                                const Sender& send_requests) const;
+  void submit_to_voter(NodeId voter, std::span<const std::size_t> indexes,
+                       const Sender& send_requests, std::vector<Submission>& submissions) const;
 
   const ClusterConfig& config_;
   NameIndex names_;

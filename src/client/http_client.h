@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -19,6 +20,8 @@ struct HttpCall {
   std::optional<std::string> body;
   /// From connecting to the last byte of the response.
   Duration timeout{};
+  /// If set, the call uses TLS and trusts only the certificates in this file.
+  std::optional<std::filesystem::path> tls_authority;
 };
 
 /// Sends one request on a new connection and blocks for the response. After an error, the server

@@ -1,6 +1,5 @@
 #include "client/report_format.h"
 
-#include "control/alarms.h"
 #include "control/media_json.h"
 #include "control/reply_json.h"
 #include "control/status_json.h"
@@ -20,6 +19,7 @@ std::string_view describe_surface_state(const ClusterStatus& status, SurfaceId i
   if (surface.dark) return "DARK";
   if (!surface.on_air) return "BLANK";
   if (surface.content_differs) return "CONTENT DIFFERS";
+  if (surface.drained) return "DRAINED";
   return surface.standby ? "ok" : "NO STANDBY";
 }
 
@@ -74,6 +74,41 @@ std::string format_verifying_players(const ClusterStatus& status, const Rig& rig
                      players.size() > 1 ? fmt::format(" and {} more", players.size() - 1) : "");
 }
 
+std::string format_list(const boost::json::value& json) {
+  ObjectReader list(json);
+  std::string playhead = "at the end";
+  if (list.has_field("next_cue")) {
+    ObjectReader cue(list.read_value("next_cue"));
+    playhead =
+        fmt::format("next is cue {} {:?}", cue.read_string("number"), cue.read_string("label"));
+  }
+  return fmt::format("List        {}: {}{}\n", list.read_string("name"), playhead,
+                     list.read_boolean("chasing") ? ", chasing" : "");
+}
+
+/// Free text is quoted and escaped, so that it cannot control the terminal.
+std::string format_show_status(const boost::json::value& json) {
+  ObjectReader status(json);
+  if (!status.has_field("show")) return {};
+  ObjectReader show(status.read_value("show"));
+  ObjectReader performance(status.read_value("performance"));
+  const auto name = performance.read_string("name");
+  auto text = fmt::format(
+      "Performance {}{}{}\nShow        {:?}, chase {}{}\n", performance.read_integer("number"),
+      name.empty() ? "" : fmt::format(" {:?}", name),
+      performance.read_boolean("running") ? "" : ", ended", show.read_string("name"),
+      status.read_boolean("chase_armed") ? "armed" : "DISARMED",
+      status.read_boolean("paused") ? ", PAUSED" : "");
+  for (const auto& list : show.read_array("lists")) text += format_list(list);
+  for (const auto& element : status.read_array("timecode")) {
+    ObjectReader source(element);
+    text += fmt::format("Timecode    {}: {} at {} fps, {}, from {}\n", source.read_string("source"),
+                        source.read_string("position"), source.read_string("rate"),
+                        source.read_string("state"), source.read_string("voter"));
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string format_reply(const Reply& reply, const Rig& rig) {
@@ -83,6 +118,7 @@ std::string format_reply(const Reply& reply, const Rig& rig) {
                        explain_reply(reply, rig));
   }
   std::string text = "acknowledged";
+  if (!reply.cue_number.empty()) text += fmt::format(" cue {} of {}", reply.cue_number, reply.list);
   if (reply.assigned_frame != ShowFrame()) {
     text += fmt::format(" for frame {}", reply.assigned_frame.value);
   }
@@ -95,7 +131,8 @@ std::string format_reply(const Reply& reply, const Rig& rig) {
   return text;
 }
 
-std::string format_status(const ClusterStatus& status, NodeId node, const Rig& rig) {
+std::string format_status(const NodeStatus& report, const Rig& rig) {
+  const auto& [node, status, json] = report;
   auto text = fmt::format(
       "{}\n"
       "Cluster     {}\n"
@@ -107,9 +144,11 @@ std::string format_status(const ClusterStatus& status, NodeId node, const Rig& r
       status.show_frame ? std::to_string(status.show_frame->value) : "unknown",
       format_frame_rate(rig.frame_rate), rig.get_node_name(node),
       status.standing ? fmt::format(" ({})", get_voter_state(status, node)) : "");
-  text += format_verifying_players(status, rig);
-  for (const auto& alarm : list_alarms(status, node, rig)) {
-    text += fmt::format("\nALARM {}: {}\n", alarm.code, alarm.message);
+  text += format_verifying_players(status, rig) + format_show_status(json);
+  for (const auto& element : ObjectReader(json).read_array("alarms")) {
+    ObjectReader alarm(element);
+    text +=
+        fmt::format("\nALARM {}: {}\n", alarm.read_string("code"), alarm.read_string("message"));
   }
   return text;
 }

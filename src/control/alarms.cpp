@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "control/reply_json.h"
 #include "control/surface_json.h"
 
 namespace cuelock {
@@ -80,6 +81,40 @@ void add_media_alarms(const ClusterStatus& status, const Rig& rig, std::vector<A
             "intact copy: stage the version again.");
 }
 
+void add_mute_alarm(MuteState mute, std::vector<Alarm>& alarms) {
+  if (mute == MuteState::kRequested) {
+    alarms.push_back({"muted",
+                      "Every output is black, after a mute or a panic that was not acknowledged in "
+                      "time. Run `cuelock restore` to show the picture."});
+  } else if (mute == MuteState::kAfterRestart) {
+    alarms.push_back(
+        {"muted_after_restart",
+         "The whole rig has restarted, so every output is black. Run `cuelock restore` "
+         "to resume the show. For a new one, first run `cuelock panic`, `cuelock chase "
+         "arm` and `cuelock performance start`."});
+  }
+}
+
+void add_show_alarms(const ShowStatus& status, const Rig& rig, std::vector<Alarm>& alarms) {
+  if (const auto& go = status.refused_go) {
+    alarms.push_back(
+        {"go_refused",
+         fmt::format("The last GO was refused ({}) and will not fire later; the "
+                     "playhead has not moved. {}",
+                     get_reason_code(go->reply.reason), explain_reply(go->reply, rig))});
+  }
+  for (std::size_t index = 0; index < status.lists.size(); ++index) {
+    if (!status.lists[index].rate_mismatch) continue;
+    const auto& list = status.show->lists.at(index);
+    alarms.push_back(
+        {"timecode_rate_mismatch",
+         fmt::format("The timecode source {} does not run at the {} fps of the list {}, "
+                     "so cues may be off by a frame or drift. Set the source to that "
+                     "rate, or correct the show file and load it.",
+                     list.timecode_source, get_rate_name(list.timecode_rate), list.name)});
+  }
+}
+
 }  // namespace
 
 std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node, const Rig& rig) {
@@ -104,6 +139,8 @@ std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node, const R
                       "The sink is dropping ticks from its frame log; playback is not affected. "
                       "Free space on the sink's disk or replace it."});
   }
+  add_mute_alarm(status.mute, alarms);
+  if (status.show) add_show_alarms(*status.show, rig, alarms);
   return alarms;
 }
 

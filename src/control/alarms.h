@@ -14,7 +14,7 @@ struct Alarm {
   std::string message;
 };
 
-/// The alarms in the `status` that `node` reported: voters, then surfaces and the sink.
+/// The alarms in the `status` that `node` reported: voters, surfaces, the sink, then the show.
 [[nodiscard]] std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node,
                                              const Rig& rig);
 

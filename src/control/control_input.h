@@ -1,10 +1,13 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
+#include "model/message.h"
 #include "model/reply.h"
 #include "model/request.h"
+#include "model/timecode_reading.h"
 
 namespace cuelock {
 
@@ -16,11 +19,27 @@ struct ControlAttempt {
   LocalTime arrival;
 };
 
-/// What clients ask of the protocol thread. On the sink only `status_requested` is ever set.
+struct SinkAttempt {
+  AttemptId id;
+  SinkVerb verb = SinkVerb::kMute;
+  NodeId player;
+};
+
+struct TimecodeInput {
+  TimecodeReading reading;
+  LocalTime frame_start;
+};
+
+/// What clients ask of the protocol thread. The sink gets only its commands and status requests.
 struct ControlInput {
   std::vector<ControlAttempt> attempts;
-  bool status_requested = false;
+  std::vector<SinkAttempt> sink_commands;
+  std::vector<Action> levels;
+  std::vector<TimecodeInput> timecodes;
   bool recovery_requested = false;
+  bool status_requested = false;
+  /// If set, the status is to be delivered with the decisions above this index.
+  std::optional<LogIndex> last_decision_index;
 };
 
 }  // namespace cuelock

@@ -12,4 +12,9 @@ HttpResponse make_refusal_response(unsigned status, std::string_view reason_code
           std::move(headers)};
 }
 
+HttpResponse make_oversize_response(std::size_t max_body_bytes) {
+  return make_refusal_response(413, "too_large",
+                               fmt::format("The body exceeds {} bytes.", max_body_bytes));
+}
+
 }  // namespace cuelock

@@ -6,7 +6,7 @@
 #include <tl/expected.hpp>
 
 #include "control/http_response.h"
-#include "model/rig.h"
+#include "control/http_server.h"
 
 namespace cuelock {
 
@@ -14,20 +14,46 @@ namespace cuelock {
 enum class Access : std::uint8_t { kNone, kViewer, kOperator };
 inline constexpr std::size_t kAccessLevelCount = 3;
 
-enum class Route : std::uint8_t { kStatus, kCues, kCancel, kService, kMedia, kRecover };
+/// The parts of a request's header that the server uses. An absent field is empty.
+struct HttpHeader {
+  std::string method;
+  /// Without the query.
+  std::string path;
+  std::string authorization;
+  std::string origin;
+  bool expects_continue = false;
+  bool requests_websocket = false;
+  std::string websocket_key;
+  std::string websocket_version;
+};
+
+/// An element of kRoutes, or the response that ends the request.
+using RouteResult = tl::expected<const Route*, HttpResponse>;
 
 /// Decides from the header alone whether a request is permitted.
-struct HttpRouter {
-  Role role;
-  std::string operator_token;
-  std::string viewer_token;
+class HttpRouter {
+ public:
+  HttpRouter(Role role, const HttpServerOptions& options);
 
+  [[nodiscard]] Access authenticate_token(std::string_view token) const;
   /// `authorization` is the value of the Authorization header.
   [[nodiscard]] Access authenticate_client(std::string_view authorization) const;
-  /// The route, or the refusal to send.
-  [[nodiscard]] tl::expected<Route, HttpResponse> find_route(std::string_view method,
-                                                             std::string_view target,
-                                                             Access access) const;
+  [[nodiscard]] RouteResult find_route(std::string_view method, std::string_view path,
+                                       Access access) const;
+  /// Checks the origin, and answers CORS preflights and requests for the console's files. Lets a
+  /// WebSocket handshake pass without a token, and applies find_route to any other request.
+  [[nodiscard]] RouteResult route_request(const HttpHeader& header, Access access) const;
+  /// Empty unless `origin` belongs to the cluster.
+  [[nodiscard]] std::string format_cors_headers(std::string_view origin) const;
+
+ private:
+  [[nodiscard]] bool is_own_origin(std::string_view origin) const;
+
+  Role role_;
+  std::string operator_token_;
+  std::string viewer_token_;
+  std::vector<std::string> origins_;
+  std::string web_headers_;
 };
 
 }  // namespace cuelock

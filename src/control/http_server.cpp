@@ -3,11 +3,10 @@
 #include <sys/resource.h>
 
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <thread>
 
-#include "control/http_connection.h"
+#include "control/client_connection.h"
+#include "control/event_broadcaster.h"
 #include "control/tcp_endpoint.h"
 #include "system/clock.h"
 #include "system/system_call.h"
@@ -21,7 +20,7 @@ namespace {
 
 /// For the node's files and its other sockets.
 constexpr std::size_t kReservedDescriptorCount = 64;
-constexpr std::size_t kMaxAcceptsPerEvent = 128;
+constexpr std::size_t kMaxAcceptsPerEvent = 32;
 constexpr Duration kAcceptRetryInterval = 5ms;
 
 /// Raises the descriptor limit, and returns how many connections it permits per access level.
@@ -56,94 +55,61 @@ tcp::acceptor open_acceptor(boost::asio::io_context& io_context, const HttpServe
 }  // namespace
 
 struct HttpServer::State {
-  State(const Rig& rig, NodeId node, const HttpServerOptions& options)
-      : acceptor(open_acceptor(io_context, options)),
+  State(ControlHub& hub, const HttpServerOptions& options)
+      : acceptor(open_acceptor(hub.get_io_context(), options)),
         port(acceptor.local_endpoint().port()),
-        on_input(options.on_input),
-        dispatcher(
-            rig, node, [this] { schedule_notification(); }, options.add_staged_media),
-        connection_context{
-            .router = {rig.get_role(node), options.operator_token, options.viewer_token},
-            .dispatcher = dispatcher,
-            .max_connection_count =
-                std::min(options.max_connection_count, raise_connection_limit()),
-            .receive_timeout = options.receive_timeout} {}
+        documents(hub, options),
+        dispatcher(hub, documents),
+        broadcaster(hub),
+        background_thread(hub, "connections"),
+        connection_context{.router = {hub.get_rig().get_role(hub.get_node()), options},
+                           .dispatcher = dispatcher,
+                           .broadcaster = broadcaster,
+                           .background_thread = background_thread,
+                           .rig_json = documents.get_rig_json(),
+                           .tls_context = options.tls ? make_tls_context(*options.tls) : nullptr,
+                           .max_connection_count =
+                               std::min(options.max_connection_count, raise_connection_limit()),
+                           .receive_timeout = options.receive_timeout} {}
 
   void accept_connections() {
     error_code error;
-    for (std::size_t count = 0; count < kMaxAcceptsPerEvent && !error; ++count) {
-      auto socket = acceptor.accept(error);
-      if (!error) start_connection(std::move(socket), connection_context);
+    for (std::size_t count = 0; count < kMaxAcceptsPerEvent; ++count) {
+      tcp::endpoint peer;
+      auto socket = acceptor.accept(peer, error);
+      if (error) break;
+      std::make_shared<ClientConnection>(std::move(socket), peer.address().to_string(),
+                                         connection_context)
+          ->start_serving();
     }
-    const auto resume_accepting = [this](error_code) { accept_connections(); };
-    if (!error || error == boost::asio::error::would_block) {
-      acceptor.async_wait(tcp::acceptor::wait_read, resume_accepting);
-    } else {
-      accept_retry_timer.expires_after(kAcceptRetryInterval);
-      accept_retry_timer.async_wait(resume_accepting);
-    }
+    if (!error || error == boost::asio::error::would_block) return wait_for_connections();
+    accept_retry_timer.expires_after(kAcceptRetryInterval);
+    accept_retry_timer.async_wait([this](error_code) { accept_connections(); });
   }
 
-  /// Deferred until every connection that is ready now has been read, so that simultaneous
-  /// requests reach the protocol thread as one batch and share a disk sync.
-  void schedule_notification() {
-    if (std::exchange(notification_scheduled, true)) return;
-    boost::asio::post(io_context, [this] {
-      notification_scheduled = false;
-      on_input();
-    });
+  void wait_for_connections() {
+    acceptor.async_wait(tcp::acceptor::wait_read, [this](error_code) { accept_connections(); });
   }
 
-  boost::asio::io_context io_context{1};
   tcp::acceptor acceptor;
   std::uint16_t port;
-  boost::asio::steady_timer accept_retry_timer{io_context};
-  std::function<void()> on_input;
-  bool notification_scheduled = false;
+  boost::asio::steady_timer accept_retry_timer{acceptor.get_executor()};
+  DocumentService documents;
   RequestDispatcher dispatcher;
+  EventBroadcaster broadcaster;
+  BackgroundThread background_thread;
   ConnectionContext connection_context;
-  std::thread thread;
 };
 
-HttpServer::HttpServer(const Rig& rig, NodeId node, HttpServerOptions options)
-    : state_(std::make_unique<State>(rig, node, options)) {
-  state_->thread = std::thread([&state = *state_, on_start = std::move(options.on_thread_start)] {
-    ::pthread_setname_np(::pthread_self(), "http");
-    on_start();
-    state.accept_connections();
-    state.io_context.run();
-  });
+HttpServer::HttpServer(ControlHub& hub, const HttpServerOptions& options)
+    : state_(std::make_unique<State>(hub, options)) {
+  state_->wait_for_connections();
 }
 
-HttpServer::~HttpServer() {
-  state_->io_context.stop();
-  state_->thread.join();
-}
+HttpServer::~HttpServer() = default;
 
 std::uint16_t HttpServer::get_port() const {
   return state_->port;
-}
-
-ControlInput HttpServer::take_input() {
-  return state_->dispatcher.take_input();
-}
-
-void HttpServer::deliver_replies(std::vector<AttemptReply> replies) {
-  if (replies.empty()) return;
-  boost::asio::post(state_->io_context, [this, replies = std::move(replies)] {
-    state_->dispatcher.deliver_replies(replies);
-  });
-}
-
-void HttpServer::deliver_status(ClusterStatus status) {
-  boost::asio::post(state_->io_context, [this, status = std::move(status)] {
-    state_->dispatcher.deliver_status(status);
-  });
-}
-
-void HttpServer::deliver_media_version(MediaVersion version) {
-  boost::asio::post(state_->io_context,
-                    [this, version] { state_->dispatcher.deliver_media_version(version); });
 }
 
 }  // namespace cuelock

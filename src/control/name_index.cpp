@@ -16,6 +16,7 @@ NameIndex::NameIndex(const Rig& rig) : rig_(rig) {
   for (SurfaceId id; id.value < rig.surfaces.size(); ++id) {
     surfaces_.emplace(rig.surfaces[id.value].name, id);
   }
+  set_surface_groups({});
   add_media_version(rig.media_version, rig.assets);
   for (NodeId id; id.value < rig.get_node_count(); ++id) nodes_.emplace(rig.get_node_name(id), id);
 }
@@ -36,8 +37,18 @@ void NameIndex::add_media_version(MediaVersion version, const std::vector<Asset>
   }
 }
 
+void NameIndex::set_surface_groups(const std::vector<SurfaceGroup>& groups) {
+  groups_ = {{"all", rig_.get_all_surfaces()}};
+  for (const auto& [name, surfaces] : groups) groups_[name] = surfaces;
+}
+
 std::optional<SurfaceId> NameIndex::find_surface(std::string_view name) const {
   return find_id(surfaces_, name);
+}
+
+std::optional<SurfaceSet> NameIndex::find_surfaces(std::string_view name) const {
+  if (const auto surface = find_surface(name)) return SurfaceSet{*surface};
+  return find_id(groups_, name);
 }
 
 std::optional<AssetId> NameIndex::find_asset(std::string_view name) const {

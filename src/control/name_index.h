@@ -10,22 +10,26 @@
 
 namespace cuelock {
 
-/// Maps the names in a rig and in its media versions to ids.
+/// Maps the names in a rig, in its media versions and in the loaded show to ids.
 class NameIndex {
  public:
   explicit NameIndex(const Rig& rig);
 
   /// Merges the `assets` of a staged version, which keep their indexes in all versions.
   void add_media_version(MediaVersion version, const std::vector<Asset>& assets);
+  void set_surface_groups(const std::vector<SurfaceGroup>& groups);
 
   /// Has the assets of all versions, each with its greatest frame_count. A request that is valid
   /// for this rig stays valid after a media switch, so its retry reaches the log.
   [[nodiscard]] const Rig& get_rig() const { return rig_; }
   [[nodiscard]] std::optional<SurfaceId> find_surface(std::string_view name) const;
+  /// A surface, a surface group of the loaded show, or "all", in that order of precedence.
+  [[nodiscard]] std::optional<SurfaceSet> find_surfaces(std::string_view name) const;
   [[nodiscard]] std::optional<AssetId> find_asset(std::string_view name) const;
   [[nodiscard]] std::optional<NodeId> find_node(std::string_view name) const;
   /// The command that activates `version`, or null.
   [[nodiscard]] const MediaSwitch* find_media_switch(MediaVersion version) const;
+  [[nodiscard]] std::size_t get_media_version_count() const { return media_switches_.size(); }
 
  private:
   struct NameHash : std::hash<std::string_view> {
@@ -37,6 +41,7 @@ class NameIndex {
   Rig rig_;
   std::map<MediaVersion, MediaSwitch> media_switches_;
   IdMap<SurfaceId> surfaces_;
+  IdMap<SurfaceSet> groups_;
   IdMap<AssetId> assets_;
   IdMap<NodeId> nodes_;
 };

@@ -1,8 +1,12 @@
 #include "control/reply_json.h"
 
+#include <fmt/format.h>
+
 #include <array>
+#include <boost/json/serialize.hpp>
 
 #include "base/invariant.h"
+#include "control/http_api.h"
 #include "control/json_reader.h"
 #include "control/surface_json.h"
 
@@ -51,6 +55,21 @@ constexpr auto kReasons = std::to_array<ReasonDescription>({
     {RefusalReason::kScheduleFull, "schedule_full", 409,
      "Too many actions are scheduled for future frames. Cancel some cues or wait until they have "
      "run, then send the cue with a new request_id."},
+    {RefusalReason::kUnknownCue, "unknown_cue", 404,
+     "The loaded show has no such list or cue number. Check both against `cuelock show export`, or "
+     "run `cuelock show load`."},
+    {RefusalReason::kEndOfList, "end_of_list", 409,
+     "The playhead is after the last cue of the list. Move it with `cuelock playhead`, or name a "
+     "cue."},
+    {RefusalReason::kDuplicateGo, "duplicate_go", 409,
+     "The command repeats one that was accepted a moment earlier, from this console or its backup. "
+     "Check the playhead before you send it again."},
+    {RefusalReason::kEarlierGoRefused, "earlier_go_refused", 409,
+     "The command followed one for the same list that was then refused. Check the playhead, then "
+     "send it with a new request_id."},
+    {RefusalReason::kShowLoadInterrupted, "show_load_interrupted", 409,
+     "Another show load started during this one. Check which show is loaded with `cuelock status`, "
+     "then load the file again."},
     {RefusalReason::kNoQuorum, "no_quorum", 503,
      "This voter cannot reach a leader. Retry on another voter with the same request_id."},
     {RefusalReason::kSinkUnavailable, "sink_unavailable", 503,
@@ -59,7 +78,10 @@ constexpr auto kReasons = std::to_array<ReasonDescription>({
     {RefusalReason::kRecovering, "recovering", 503,
      "This voter is recovering its log. Retry on another voter with the same request_id."},
     {RefusalReason::kOverloaded, "overloaded", 503,
-     "Too many requests are pending on this voter. Retry later with the same request_id."},
+     "Too many requests are pending on this voter or from this console. Retry later with the same "
+     "request_id."},
+    {RefusalReason::kNoStandby, "no_standby", 409,
+     "The player is not a ready standby, so it cannot take over. Check it with `cuelock status`."},
 });
 
 const ReasonDescription& describe_reason(RefusalReason reason) {
@@ -70,6 +92,42 @@ const ReasonDescription& describe_reason(RefusalReason reason) {
 
 std::string_view get_failed_surfaces_key(ReplyStatus status) {
   return status == ReplyStatus::kRefused ? "dark_surfaces" : "unconfirmed_surfaces";
+}
+
+/// `prefix` is the JSON text before the value.
+void append_field(std::string_view prefix, std::string_view text, std::string& output) {
+  const auto is_plain = [](char byte) {
+    return byte >= ' ' && byte <= '~' && byte != '"' && byte != '\\';
+  };
+  output += prefix;
+  if (std::ranges::all_of(text, is_plain)) {
+    output += '"';
+    output += text;
+    output += '"';
+  } else {
+    output += serialize(boost::json::string(remove_invalid_utf8(text)));
+  }
+}
+
+void append_field(std::string_view prefix, std::int64_t integer, std::string& output) {
+  const fmt::format_int digits(integer);
+  output.append(prefix).append(digits.data(), digits.size());
+}
+
+void append_failure(const Reply& reply, const Rig& rig, std::string& output) {
+  if (reply.status == ReplyStatus::kRefused) {
+    append_field(R"(,"reason":)", get_reason_code(reply.reason), output);
+    output += is_final(reply.reason) ? R"(,"final":true)" : R"(,"final":false)";
+  }
+  append_field(R"(,"message":)", explain_reply(reply, rig), output);
+  if (!reply.failed_surfaces.empty()) {
+    output += fmt::format(R"(,"{}":{})", get_failed_surfaces_key(reply.status),
+                          serialize(encode_surfaces(reply.failed_surfaces, rig)));
+  }
+  if (!reply.failed_players.empty()) {
+    output += fmt::format(R"(,"{}":{})", kFailedPlayersKey,
+                          serialize(encode_players(reply.failed_players, rig)));
+  }
 }
 
 }  // namespace
@@ -104,33 +162,57 @@ std::string explain_reply(const Reply& reply, const Rig& rig) {
       reply.assigned_frame.value, surfaces);
 }
 
-boost::json::object encode_reply(std::string_view request_id, const Reply& reply, const Rig& rig) {
-  constexpr std::size_t kAcknowledgementFieldCount = 7;
-  boost::json::object json(kAcknowledgementFieldCount);
-  json.emplace("request_id", request_id);
-  json.emplace("status", get_status_name(reply.status));
-  const bool refused = reply.status == ReplyStatus::kRefused;
-  if (refused) {
-    json.emplace("reason", get_reason_code(reply.reason));
-    json.emplace("final", is_final(reply.reason));
+void append_reply(std::string_view request_id, const Reply& reply, const Rig& rig,
+                  std::string& output) {
+  append_field(R"({"request_id":)", request_id, output);
+  if (reply.status == ReplyStatus::kAcknowledged) {
+    output += R"(,"status":"acknowledged")";
+  } else {
+    append_field(R"(,"status":)", get_status_name(reply.status), output);
+    append_failure(reply, rig, output);
   }
-  if (reply.status != ReplyStatus::kAcknowledged)
-    json.emplace("message", explain_reply(reply, rig));
-  if (reply.log_index != LogIndex()) json.emplace("log_index", reply.log_index.value);
+  if (reply.log_index != LogIndex())
+    append_field(R"(,"log_index":)", reply.log_index.value, output);
   if (reply.received_frame != ShowFrame() || reply.requested_frame != ShowFrame()) {
-    json.emplace("received_frame", reply.received_frame.value);
-    json.emplace("requested_frame", reply.requested_frame.value);
+    append_field(R"(,"received_frame":)", reply.received_frame.value, output);
+    append_field(R"(,"requested_frame":)", reply.requested_frame.value, output);
   }
-  if (!refused && reply.assigned_frame != ShowFrame()) {
-    json.emplace("assigned_frame", reply.assigned_frame.value);
-    json.emplace("skipped_surfaces", encode_surfaces(reply.skipped_surfaces, rig));
+  if (reply.status != ReplyStatus::kRefused && reply.assigned_frame != ShowFrame()) {
+    append_field(R"(,"assigned_frame":)", reply.assigned_frame.value, output);
+    if (reply.skipped_surfaces.empty()) {
+      output += R"(,"skipped_surfaces":[])";
+    } else {
+      output += R"(,"skipped_surfaces":)" + serialize(encode_surfaces(reply.skipped_surfaces, rig));
+    }
   }
-  if (!reply.failed_surfaces.empty()) {
-    json.emplace(get_failed_surfaces_key(reply.status),
-                 encode_surfaces(reply.failed_surfaces, rig));
+  if (!reply.list.empty()) append_field(R"(,"list":)", reply.list, output);
+  if (!reply.cue_number.empty()) append_field(R"(,"cue_number":)", reply.cue_number, output);
+  output += '}';
+}
+
+boost::json::object encode_reply(std::string_view request_id, const Reply& reply, const Rig& rig) {
+  std::string text;
+  append_reply(request_id, reply, rig, text);
+  return std::move(parse_json(text).value().as_object());
+}
+
+boost::json::object encode_decision(const Decision& decision, const Rig& rig) {
+  auto json = encode_reply(decision.request_id, decision.reply, rig);
+  json["console"] = remove_invalid_utf8(decision.console);
+  json["verb"] = decision.verb ? boost::json::value(get_verb_name(*decision.verb)) : nullptr;
+  return json;
+}
+
+boost::json::object encode_sink_reply(SinkVerb verb, const Reply& reply, const Rig& rig) {
+  if (reply.status == ReplyStatus::kRefused) {
+    return encode_refusal(get_reason_code(reply.reason), explain_reply(reply, rig),
+                          /*final=*/false);
   }
-  if (!reply.failed_players.empty()) {
-    json.emplace(kFailedPlayersKey, encode_players(reply.failed_players, rig));
+  boost::json::object json{{"status", get_status_name(reply.status)}};
+  if (reply.status == ReplyStatus::kUnconfirmed) {
+    json["message"] = "The sink did not answer. Check its process and network link, then retry.";
+  } else if (verb == SinkVerb::kMute || verb == SinkVerb::kRestore) {
+    json["muted"] = verb == SinkVerb::kMute;
   }
   return json;
 }
@@ -140,7 +222,16 @@ boost::json::object encode_refusal(std::string_view reason_code, std::string_vie
   return {{"status", get_status_name(ReplyStatus::kRefused)},
           {"reason", reason_code},
           {"final", final},
-          {"message", message}};
+          {"message", remove_invalid_utf8(message)}};
+}
+
+boost::json::object encode_missing_manifest(MediaVersion version, const Error& error) {
+  return encode_refusal(
+      kManifestMissingCode,
+      fmt::format("This voter has no manifest of media version {0} ({1}). Stage the version on its "
+                  "machine, or copy versions/{0} to its cluster directory.",
+                  format_media_version(version), error.message),
+      /*final=*/false);
 }
 
 Result<Reply> decode_reply(const boost::json::value& json, const NameIndex& names) {
@@ -159,6 +250,8 @@ Result<Reply> decode_reply(const boost::json::value& json, const NameIndex& name
               .assigned_frame = ShowFrame(read_integer("assigned_frame")),
               .skipped_surfaces = read_surface_list("skipped_surfaces"),
               .failed_surfaces = read_surface_list(get_failed_surfaces_key(status))};
+  if (reader.has_field("list")) reply.list = reader.read_string("list");
+  if (reader.has_field("cue_number")) reply.cue_number = reader.read_string("cue_number");
   if (reader.has_field(kFailedPlayersKey)) {
     for (const auto& name : reader.read_array(kFailedPlayersKey)) {
       reply.failed_players.push_back(decode_player(reader, kFailedPlayersKey, name, names));

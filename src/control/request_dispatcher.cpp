@@ -1,197 +1,208 @@
 #include "control/request_dispatcher.h"
 
-#include <boost/json/monotonic_resource.hpp>
 #include <boost/json/serialize.hpp>
-#include <utility>
 
-#include "base/invariant.h"
-#include "control/http_api.h"
-#include "control/json_reader.h"
 #include "control/reply_json.h"
-#include "control/request_json.h"
-#include "control/status_json.h"
 
 namespace cuelock {
 namespace {
 
-Result<Request> decode_element(Route route, const boost::json::value& json,
-                               const NameIndex& names) {
-  if (route == Route::kCues) return decode_cue(json, names);
-  if (route == Route::kMedia) return decode_media_switch(json, names);
-  return route == Route::kCancel ? decode_cancel(json, names) : decode_service_change(json, names);
-}
+constexpr const char* kAcceptedBody = R"({"status":"accepted"})";
 
-/// Not final, because another voter may have the manifest.
-boost::json::object encode_missing_manifest(MediaVersion version, const Error& error) {
-  return encode_refusal(
-      kManifestMissingCode,
-      fmt::format("This voter has no manifest of media version {0} ({1}). Stage the version on its "
-                  "machine, or copy versions/{0} to its cluster directory.",
-                  format_media_version(version), error.message),
-      /*final=*/false);
-}
-
-boost::json::object encode_decoding_error(const boost::json::value& element, const Error& error,
-                                          std::optional<MediaVersion> missing_version) {
-  auto json = missing_version ? encode_missing_manifest(*missing_version, error)
-                              : encode_refusal("invalid_request", error.message, /*final=*/true);
-  const auto request_id = ObjectReader(element).read_string("request_id");
-  const bool has_valid_id = !request_id.empty() && request_id.size() <= kMaxIdentifierBytes;
-  json["request_id"] = has_valid_id ? boost::json::value(request_id) : nullptr;
-  return json;
+HttpResponse make_invalid_response(const InvalidRequest& request,
+                                   std::optional<MediaVersion> missing_version) {
+  auto json = missing_version
+                  ? encode_missing_manifest(*missing_version, request.error)
+                  : encode_refusal("invalid_request", request.error.message, /*final=*/true);
+  json["request_id"] =
+      request.request_id.empty() ? nullptr : boost::json::value(request.request_id);
+  return {missing_version ? 503U : 400U, serialize(json)};
 }
 
 }  // namespace
 
-/// Collects the results of one HTTP request, and responds when it has them all.
+/// Collects the results of one body. All ids share one buffer and all results another, so a cue
+/// needs no allocation of its own.
 class RequestDispatcher::PendingResponse {
  public:
-  PendingResponse(Responder responder, bool is_array, std::size_t result_count)
-      : responder_(std::move(responder)),
-        is_array_(is_array),
-        missing_count_(result_count),
-        results_(result_count) {
-    if (result_count == 0) responder_({200, serialize(results_)});
+  PendingResponse(RequestDispatcher& dispatcher, Responder responder, const RequestBatch& batch)
+      : dispatcher_(dispatcher),
+        responder_(std::move(responder)),
+        is_array_(batch.array_length.has_value()),
+        missing_count_(batch.requests.size()),
+        extents_(missing_count_) {
+    constexpr std::size_t kTypicalResultBytes = 192;
+    results_.reserve(missing_count_ * kTypicalResultBytes);
   }
 
-  void set_result(std::size_t index, unsigned http_status, boost::json::object result) {
-    if (!is_array_) {
-      responder_({http_status, serialize(result)});
-      return;
-    }
-    results_[index] = std::move(result);
-    if (--missing_count_ == 0) responder_({200, serialize(results_)});
+  /// `response` is an iterator of the dispatcher's list. The handler fits in a std::function.
+  static ReplyHandler make_handler(std::list<PendingResponse>::iterator response, std::size_t index,
+                                   std::string_view request_id) {
+    response->extents_[index] = {response->request_ids_.size(), request_id.size()};
+    response->request_ids_ += request_id;
+    return [response, index](const Reply& reply) {
+      response->set_reply(index, reply);
+      if (response->is_complete()) response->dispatcher_.responses_.erase(response);
+    };
   }
+
+  void set_refusal(std::size_t index, const HttpResponse& refusal) {
+    const auto offset = results_.size();
+    results_ += refusal.body;
+    finish_result(index, offset, refusal.status);
+  }
+
+  [[nodiscard]] bool is_complete() const { return missing_count_ == 0; }
 
  private:
+  struct Extent {
+    std::size_t offset = 0;
+    std::size_t size = 0;
+  };
+
+  void set_reply(std::size_t index, const Reply& reply) {
+    const auto offset = results_.size();
+    append_reply(
+        std::string_view(request_ids_).substr(extents_[index].offset, extents_[index].size), reply,
+        dispatcher_.hub_.get_rig(), results_);
+    finish_result(index, offset, get_http_status(reply));
+  }
+
+  void finish_result(std::size_t index, std::size_t result_offset, unsigned http_status) {
+    extents_[index] = {result_offset, results_.size() - result_offset};
+    if (--missing_count_ > 0) return;
+    if (!is_array_) return responder_({http_status, std::move(results_)});
+    std::string body = "[";
+    body.reserve(results_.size() + extents_.size() + 1);
+    for (const auto& [offset, size] : extents_) body.append(results_, offset, size) += ',';
+    body.back() = ']';
+    responder_({200, std::move(body)});
+  }
+
+  RequestDispatcher& dispatcher_;
   Responder responder_;
   bool is_array_;
   std::size_t missing_count_;
-  boost::json::array results_;
+  /// Of each request: its part of `request_ids_` until it has a result, then of `results_`.
+  boost::container::small_vector<Extent, 1> extents_;
+  std::string request_ids_;
+  std::string results_;
 };
 
-RequestDispatcher::RequestDispatcher(const Rig& rig, NodeId node, std::function<void()> on_input,
-                                     std::function<void(NameIndex&)> add_staged_media)
-    : names_(rig),
-      node_(node),
-      on_input_(std::move(on_input)),
-      add_staged_media_(std::move(add_staged_media)) {
-  deliver_media_version(rig.media_version);
-}
+RequestDispatcher::RequestDispatcher(ControlHub& hub, DocumentService& documents)
+    : hub_(hub), documents_(documents), large_body_thread_(hub, "large-bodies") {}
 
-void RequestDispatcher::dispatch_request(Route route, std::string_view body, LocalTime arrival,
-                                         Responder responder) {
-  if (route == Route::kStatus) {
-    status_responders_.push_back(std::move(responder));
-    add_input({.status_requested = true});
-  } else if (route == Route::kRecover) {
-    add_input({.recovery_requested = true});
-    responder({202, R"({"status":"accepted"})"});
+RequestDispatcher::~RequestDispatcher() = default;
+
+void RequestDispatcher::dispatch_text(const Route& route, std::string body, const Caller& caller,
+                                      Responder responder) {
+  using enum Endpoint;
+  if (route.endpoint == kLoadShow) {
+    documents_.load_show(std::move(body), std::move(responder));
+  } else if (!route.reads_json() || (route.endpoint == kVerb && body.empty())) {
+    dispatch_json(route, std::nullopt, caller, std::move(responder));
+  } else if (body.size() > kMaxInlineBodyBytes) {
+    decode_large_body(route, std::move(body), caller, std::move(responder));
+  } else if (const auto json = parser_.parse_document(body)) {
+    dispatch_json(route, *json, caller, std::move(responder));
   } else {
-    submit_requests(route, body, arrival, std::move(responder));
-  }
-}
-
-ControlInput RequestDispatcher::take_input() {
-  const std::scoped_lock lock(input_mutex_);
-  return std::exchange(input_, {});
-}
-
-void RequestDispatcher::deliver_replies(std::span<const AttemptReply> replies) {
-  for (const auto& [attempt, reply] : replies) {
-    const auto pending = pending_replies_.find(attempt.value);
-    CUELOCK_INVARIANT(pending != pending_replies_.end());
-    const auto& [response, result_index, request_id] = pending->second;
-    response->set_result(result_index, get_http_status(reply),
-                         encode_reply(request_id, reply, names_.get_rig()));
-    pending_replies_.erase(pending);
-  }
-}
-
-void RequestDispatcher::deliver_status(const ClusterStatus& status) {
-  const auto body = serialize(encode_status(status, node_, names_.get_rig()));
-  for (const auto& responder : std::exchange(status_responders_, {})) responder({200, body});
-}
-
-void RequestDispatcher::deliver_media_version(MediaVersion version) {
-  if (!logged_versions_.insert(version).second) return;
-  add_staged_media_(names_);
-}
-
-void RequestDispatcher::submit_requests(Route route, std::string_view body, LocalTime arrival,
-                                        Responder responder) {
-  boost::json::monotonic_resource arena;
-  const auto json = parse_json(body, &arena);
-  if (!json) {
     responder(make_refusal_response(400, "invalid_json", json.error().message));
-    return;
   }
-  const bool is_array = route == Route::kCues && json->is_array();
-  const auto elements = is_array ? std::span(json->get_array()) : std::span(&*json, 1);
-  if (elements.size() > kMaxArrayLength) {
-    responder(make_refusal_response(
-        413, "too_large",
-        fmt::format("The array has {} cues; the limit is {}.", elements.size(), kMaxArrayLength)));
-    return;
-  }
-  const auto response =
-      std::make_shared<PendingResponse>(std::move(responder), is_array, elements.size());
-  add_input({.attempts = make_attempts(route, elements, arrival, response)});
 }
 
-std::vector<ControlAttempt> RequestDispatcher::make_attempts(
-    Route route, std::span<const boost::json::value> elements, LocalTime arrival,
-    const std::shared_ptr<PendingResponse>& response) {
-  std::vector<ControlAttempt> attempts;
-  attempts.reserve(elements.size());
-  bool media_reloaded = false;
-  for (std::size_t index = 0; index < elements.size(); ++index) {
-    auto request = decode_element(route, elements[index], names_);
-    // The element may name a newly staged version or asset. Valid requests never read the disk.
-    if (!request && !std::exchange(media_reloaded, true)) {
-      add_staged_media_(names_);
-      request = decode_element(route, elements[index], names_);
+void RequestDispatcher::dispatch_json(const Route& route, std::optional<JsonElement> body,
+                                      const Caller& caller, Responder responder) {
+  using enum Endpoint;
+  if (!route.changes_state())
+    return documents_.serve_document(route.endpoint, std::move(responder));
+  const auto json = body ? *body : parser_.parse_document("{}").value();
+  if (route.is_sink_command()) {
+    submit_sink_command(route, json, std::move(responder));
+  } else if (route.endpoint == kRecover) {
+    hub_.force_recovery();
+    responder({202, kAcceptedBody});
+  } else if (route.endpoint == kLevels) {
+    responder(submit_levels(json));
+  } else {
+    const auto defaults = make_defaults(route, caller);
+    auto batch = decode_batch(route, json, hub_.get_names(), defaults);
+    // A request may name a newly staged version or asset. Valid requests never read the disk.
+    if (batch.has_invalid_request && hub_.reload_media_names()) {
+      batch = decode_batch(route, json, hub_.get_names(), defaults);
     }
-    if (!request) {
-      const auto missing_version = find_missing_manifest(route, elements[index]);
-      response->set_result(
-          index, missing_version ? 503 : 400,
-          encode_decoding_error(elements[index], request.error(), missing_version));
-    } else if (pending_replies_.size() >= kMaxPendingReplyCount) {
-      const Reply reply{.status = ReplyStatus::kRefused, .reason = RefusalReason::kOverloaded};
-      response->set_result(index, get_http_status(reply),
-                           encode_reply(request->request_id, reply, names_.get_rig()));
+    submit_batch(route, std::move(batch), caller, std::move(responder));
+  }
+}
+
+void RequestDispatcher::decode_large_body(const Route& route, std::string body,
+                                          const Caller& caller, Responder responder) {
+  if (!route.is_logged()) {
+    return responder(make_oversize_response(kMaxInlineBodyBytes));
+  }
+  if (large_body_thread_.get_job_count() >= kMaxLargeBodyCount) {
+    return responder(make_refusal_response(503, "overloaded",
+                                           "Too many large bodies await decoding. Retry later."));
+  }
+  hub_.reload_media_names();
+  large_body_thread_.post_computation(
+      [&route, body = std::move(body), names = hub_.get_names(),
+       defaults = make_defaults(route, caller)] {
+        return JsonParser().parse_document(body).map(
+            [&](JsonElement json) { return decode_batch(route, json, names, defaults); });
+      },
+      [this, &route, caller, responder = std::move(responder)](Result<RequestBatch> batch) {
+        if (batch) return submit_batch(route, std::move(*batch), caller, responder);
+        responder(make_refusal_response(400, "invalid_json", batch.error().message));
+      });
+}
+
+RequestDefaults RequestDispatcher::make_defaults(const Route& route, const Caller& caller) {
+  if (route.endpoint != Endpoint::kVerb && route.endpoint != Endpoint::kTransport) return {};
+  return {hub_.generate_request_id("http"), caller.address};
+}
+
+void RequestDispatcher::submit_batch(const Route& route, RequestBatch batch, const Caller& caller,
+                                     Responder responder) {
+  if (batch.array_length > kMaxArrayLength) {
+    return responder(make_refusal_response(413, "too_large",
+                                           fmt::format("The array has {} cues; the limit is {}.",
+                                                       *batch.array_length, kMaxArrayLength)));
+  }
+  if (batch.requests.empty()) return responder({200, "[]"});
+  const auto response = responses_.emplace(responses_.end(), *this, std::move(responder), batch);
+  for (std::size_t index = 0; index < batch.requests.size(); ++index) {
+    if (auto& request = batch.requests[index]) {
+      auto handler = PendingResponse::make_handler(response, index, request->request_id);
+      hub_.submit_request(std::move(*request), caller.arrival, std::move(handler),
+                          caller.connection_id);
     } else {
-      ++last_attempt_;
-      pending_replies_.emplace(last_attempt_.value,
-                               PendingReply{response, index, request->request_id});
-      attempts.push_back({last_attempt_, std::move(*request), arrival});
+      auto version =
+          route.endpoint == Endpoint::kMedia ? request.error().missing_version : std::nullopt;
+      if (route.endpoint == Endpoint::kCues || route.endpoint == Endpoint::kTransport) {
+        version = hub_.find_missing_manifest();
+      }
+      response->set_refusal(index, make_invalid_response(request.error(), version));
     }
   }
-  return attempts;
+  if (response->is_complete()) responses_.erase(response);
 }
 
-std::optional<MediaVersion> RequestDispatcher::find_missing_manifest(
-    Route route, const boost::json::value& element) const {
-  std::optional<MediaVersion> version;
-  for (const auto logged : logged_versions_) {
-    if (route == Route::kCues && names_.find_media_switch(logged) == nullptr) return logged;
-  }
-  if (route == Route::kMedia) {
-    version = parse_media_version(ObjectReader(element).read_string("media_version"));
-  }
-  return version && names_.find_media_switch(*version) == nullptr ? version : std::nullopt;
+void RequestDispatcher::submit_sink_command(const Route& route, JsonElement body,
+                                            Responder responder) {
+  const auto command = decode_sink_command(route, body, hub_.get_names());
+  if (!command) return responder(make_invalid_response({command.error()}, std::nullopt));
+  auto on_reply = [this, verb = command->verb,
+                   responder = std::move(responder)](const Reply& reply) {
+    responder({get_http_status(reply), serialize(encode_sink_reply(verb, reply, hub_.get_rig()))});
+  };
+  hub_.submit_sink_command(command->verb, command->player, std::move(on_reply));
 }
 
-void RequestDispatcher::add_input(ControlInput addition) {
-  {
-    const std::scoped_lock lock(input_mutex_);
-    input_.attempts.insert(input_.attempts.end(), std::move_iterator(addition.attempts.begin()),
-                           std::move_iterator(addition.attempts.end()));
-    input_.status_requested |= addition.status_requested;
-    input_.recovery_requested |= addition.recovery_requested;
-  }
-  on_input_();
+HttpResponse RequestDispatcher::submit_levels(JsonElement body) {
+  const auto actions = decode_levels(body, hub_.get_names());
+  if (!actions) return make_invalid_response({actions.error()}, std::nullopt);
+  for (const auto& action : *actions) hub_.submit_level(action);
+  return {202, kAcceptedBody};
 }
 
 }  // namespace cuelock

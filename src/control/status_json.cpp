@@ -1,10 +1,13 @@
 #include "control/status_json.h"
 
 #include <array>
+#include <charconv>
 
 #include "control/alarms.h"
 #include "control/json_reader.h"
 #include "control/media_json.h"
+#include "control/show_json.h"
+#include "control/surface_json.h"
 
 namespace cuelock {
 namespace {
@@ -12,6 +15,42 @@ namespace {
 /// Indexed by Standing.
 constexpr auto kStandingNames =
     std::to_array<std::string_view>({"empty", "unverified", "admitted"});
+
+/// Indexed by MuteState, less 1.
+constexpr auto kMuteReasons = std::to_array<std::string_view>({"requested", "after_restart"});
+
+boost::json::value encode_mute_reason(MuteState mute) {
+  if (mute == MuteState::kOff) return nullptr;
+  return boost::json::string(kMuteReasons.at(static_cast<std::size_t>(mute) - 1));
+}
+
+boost::json::value encode_output(const ClusterStatus& status, SurfaceId id) {
+  if (id.value >= status.outputs.size() || !status.outputs[id.value]) return nullptr;
+  const FrameRecord& record = *status.outputs[id.value];
+  return {{"show_frame", record.show_frame.value},
+          {"epoch", record.epoch.value},
+          {"cue_sequence", record.cue_sequence},
+          {"content_hash", fmt::format("{:016x}", record.content_hash)},
+          {"history_hash", fmt::format("{:016x}", record.history_hash)}};
+}
+
+std::optional<FrameRecord> read_output(ObjectReader& surface_reader) {
+  if (!surface_reader.has_field("output")) return std::nullopt;
+  ObjectReader reader(surface_reader.read_value("output"));
+  const auto read_hash = [&](std::string_view key) {
+    const auto digits = reader.read_string(key);
+    std::uint64_t hash = 0;
+    if (std::from_chars(digits.begin(), digits.end(), hash, 16).ec != std::errc()) {
+      reader.reject_field(key, "hexadecimal");
+    }
+    return hash;
+  };
+  const auto record = reader.make_result(FrameRecord{
+      ShowFrame(reader.read_integer("show_frame")), Epoch(reader.read_integer("epoch")),
+      reader.read_integer("cue_sequence"), read_hash("history_hash"), read_hash("content_hash")});
+  if (!record) surface_reader.record_error("output." + record.error().message);
+  return record.value_or(FrameRecord());
+}
 
 boost::json::value encode_node(std::optional<NodeId> node, const Rig& rig) {
   return node ? boost::json::value(rig.get_node_name(*node)) : nullptr;
@@ -37,7 +76,10 @@ boost::json::array encode_surface_statuses(const ClusterStatus& status, const Ri
                     {"dark", surface.dark},
                     {"in_service", !status.out_of_service.contains(id)},
                     {"content_differs", surface.content_differs},
-                    {"blocks_cues", surface.blocks_cues}});
+                    {"blocks_cues", surface.blocks_cues},
+                    {"drained", surface.drained ? encode_players({&*surface.drained, 1}, rig)
+                                                : boost::json::array()},
+                    {"output", encode_output(status, id)}});
   }
   return json;
 }
@@ -53,6 +95,10 @@ void read_surface_statuses(ObjectReader& status_reader, const NameIndex& names,
       status.out_of_service.insert(id);
     }
     ++id;
+    std::optional<NodeId> drained;
+    for (const auto& name : reader.read_array("drained"))
+      drained = decode_player(reader, "drained", name, names);
+    if (status.presenting) status.outputs.push_back(read_output(reader));
     return reader.make_result(
         SurfaceStatus{.epoch = Epoch(reader.read_integer("epoch")),
                       .takeover_frame = ShowFrame(reader.read_integer("takeover_frame")),
@@ -60,7 +106,8 @@ void read_surface_statuses(ObjectReader& status_reader, const NameIndex& names,
                       .standby = read_node(reader, "standby", names),
                       .dark = reader.read_boolean("dark"),
                       .content_differs = reader.read_boolean("content_differs"),
-                      .blocks_cues = reader.read_boolean("blocks_cues")});
+                      .blocks_cues = reader.read_boolean("blocks_cues"),
+                      .drained = drained});
   });
   if (const auto surface_count = names.get_rig().surfaces.size(); id.value != surface_count) {
     status_reader.record_error(
@@ -80,7 +127,8 @@ boost::json::object encode_status(const ClusterStatus& status, NodeId node, cons
       {"node", rig.get_node_name(node)},
       {"ready", status.ready},
       {"redundant", status.redundant},
-      {"muted", false},  // No command mutes the output.
+      {"muted", status.mute != MuteState::kOff},
+      {"mute_reason", encode_mute_reason(status.mute)},
       {"presenting", status.presenting},
       {"leader", encode_node(status.leader, rig)},
       {"show_frame", status.show_frame ? boost::json::value(status.show_frame->value) : nullptr},
@@ -88,6 +136,8 @@ boost::json::object encode_status(const ClusterStatus& status, NodeId node, cons
       {"term", status.term.value},
       {"last_index", status.last_index.value},
       {"release_index", status.release_index.value},
+      {"release_margin_ns",
+       status.release_margin ? boost::json::value(status.release_margin->count()) : nullptr},
       {"frame_log_failing", status.frame_log_failing}};
   if (status.standing) {
     json["state"] = get_voter_state(status, node);
@@ -103,6 +153,7 @@ boost::json::object encode_status(const ClusterStatus& status, NodeId node, cons
   }
   json["surfaces"] = encode_surface_statuses(status, rig);
   for (auto& field : encode_media_fields(status, rig)) json[field.key()] = std::move(field.value());
+  if (status.show) add_show_status(*status.show, rig, json);
   return json;
 }
 
@@ -119,6 +170,12 @@ Result<ClusterStatus> decode_status(const boost::json::value& json, const NameIn
                        .clock_error = Duration(reader.read_integer("clock_error_ns"))};
   if (const auto frame = reader.read_optional_integer("show_frame")) {
     status.show_frame = ShowFrame(*frame);
+  }
+  if (const auto margin = reader.read_optional_integer("release_margin_ns")) {
+    status.release_margin = Duration(*margin);
+  }
+  if (reader.has_field("mute_reason")) {
+    status.mute = static_cast<MuteState>(reader.read_choice("mute_reason", kMuteReasons) + 1);
   }
   if (reader.has_field("standing")) {
     status.standing = static_cast<Standing>(reader.read_choice("standing", kStandingNames));

@@ -14,6 +14,7 @@ namespace cuelock {
 /// The body of GET /v1/status on `node`, with its alarms.
 [[nodiscard]] boost::json::object encode_status(const ClusterStatus& status, NodeId node,
                                                 const Rig& rig);
+/// Leaves ClusterStatus::show unset, because the status has only a summary of the show.
 [[nodiscard]] Result<ClusterStatus> decode_status(const boost::json::value& json,
                                                   const NameIndex& names);
 

@@ -10,19 +10,14 @@
 
 #include <csignal>
 
-#include "control/http_server.h"
-#include "control/staged_media.h"
 #include "daemon/event_loop.h"
 #include "daemon/player_host.h"
-#include "daemon/sync_monitor.h"
-#include "runtime/file_disk.h"
-#include "runtime/frame_log_writer.h"
+#include "daemon/sink_host.h"
+#include "daemon/voter_host.h"
 #include "runtime/identity_file.h"
 #include "runtime/scheduling.h"
-#include "sink/sink.h"
 #include "system/address.h"
 #include "system/clock.h"
-#include "voter/voter.h"
 
 namespace cuelock {
 namespace {
@@ -60,64 +55,6 @@ void log_resource_usage(LocalTime start_time, Duration decode_cpu_time) {
   spdlog::info("decode_cpu_ns={} total_cpu_ns={} uptime_ns={} peak_rss_kb={}",
                decode_cpu_time.count(), cpu_time.count(),
                (read_monotonic_clock() - start_time).count(), usage.ru_maxrss);
-}
-
-FileDisk open_disk(const NodeConfig& node, const EventLoop& loop) {
-  return {node.data_directory, node.marker_path, loop.make_waker()};
-}
-
-HttpServer start_http_server(const ClusterConfig& config, const NodeConfig& node,
-                             const EventLoop& loop) {
-  return {config.rig,
-          node.id,
-          {.host = node.host,
-           .port = node.http_port,
-           .operator_token = config.operator_token,
-           .viewer_token = config.viewer_token,
-           .on_input = loop.make_waker(),
-           .add_staged_media = [&config](NameIndex& names) { add_staged_media(config, names); }}};
-}
-
-void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop) {
-  auto disk = open_disk(node, loop);
-  // Reading or fetching a long log must not starve the players of this host.
-  set_thread_priority(Priority::kNormal);
-  Voter voter(loop.get_context(), disk);
-  set_thread_priority(Priority::kVoter);
-  auto server = start_http_server(config, node, loop);
-  SyncMonitor sync_monitor(config.get_budget_path(), disk);
-  std::pair<LogIndex, MediaVersion> last_media_switch;
-  auto priority = Priority::kVoter;
-  loop.run_steps(voter, [&] {
-    auto input = server.take_input();
-    for (auto& [id, request, arrival] : input.attempts)
-      voter.submit_request(id, std::move(request), arrival);
-    if (input.recovery_requested) voter.force_recovery();
-    sync_monitor.observe_disk();
-    voter.poll();
-    sync_monitor.observe_disk();
-    if (voter.has_failed()) throw std::runtime_error(disk.get_failure_message());
-    const auto& switches = voter.get_media_switches();
-    if (const std::pair last(switches.rbegin()->first, switches.rbegin()->second.version);
-        std::exchange(last_media_switch, last) != last) {
-      for (const auto& [index, media] : switches) server.deliver_media_version(media.version);
-    }
-    const auto next_priority = voter.is_recovering() ? Priority::kNormal : Priority::kVoter;
-    if (std::exchange(priority, next_priority) != next_priority) set_thread_priority(priority);
-    server.deliver_replies(voter.take_replies());
-    if (input.status_requested) server.deliver_status(voter.get_status());
-  });
-}
-
-void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop) {
-  auto disk = open_disk(node, loop);
-  FrameLogWriter frame_log(node.data_directory);
-  Sink sink(loop.get_context(), disk, frame_log);
-  auto server = start_http_server(config, node, loop);
-  loop.run_steps(sink, [&] {
-    sink.poll();
-    if (server.take_input().status_requested) server.deliver_status(sink.get_status());
-  });
 }
 
 }  // namespace

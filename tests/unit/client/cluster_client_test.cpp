@@ -3,11 +3,10 @@
 #include <gmock/gmock.h>
 
 #include <deque>
-#include <future>
 #include <mutex>
 
 #include "control/fixtures.h"
-#include "control/http_server.h"
+#include "control/test_server.h"
 
 namespace cuelock {
 namespace {
@@ -18,23 +17,19 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using ReplyMap = std::map<std::string, Reply>;
 
-/// A real HTTP server with fixed answers. Like a stalled process, it accepts connections but does
-/// not answer before start_answering.
+/// A real HTTP server with fixed answers.
 class FakeNode {
  public:
   FakeNode(const Rig& rig, NodeId node, ClusterStatus status, ReplyMap replies)
       : status_(std::move(status)),
         replies_(std::move(replies)),
-        server_(rig, node,
-                {.host = "127.0.0.1",
-                 .operator_token = "operator",
-                 .on_thread_start = [started = start_.get_future().share()] { started.wait(); },
-                 .on_input = [this] { answer_input(); }}) {}
+        server_(rig, node, {.host = "127.0.0.1", .operator_token = "operator"},
+                {.on_input = [this] { answer_input(); }}) {}
 
-  void start_answering() { start_.set_value(); }
+  void start_answering() { server_.start_thread(); }
   [[nodiscard]] std::uint16_t get_port() const { return server_.get_port(); }
 
-  /// The request ids received, and "recover" for each forced recovery.
+  /// The request ids received, and "recover" or "sink command" for the other inputs.
   std::vector<std::string> get_history() {
     const std::scoped_lock lock(mutex_);
     return history_;
@@ -46,6 +41,10 @@ class FakeNode {
     const auto input = server_.take_input();
     if (input.status_requested) server_.deliver_status(status_);
     if (input.recovery_requested) history_.emplace_back("recover");
+    for (const auto& command : input.sink_commands) {
+      history_.emplace_back("sink command");
+      server_.deliver_replies({{command.id, {ReplyStatus::kAcknowledged}}});
+    }
     for (const auto& attempt : input.attempts) {
       history_.push_back(attempt.request.request_id);
       server_.deliver_replies({{attempt.id, replies_.at(attempt.request.request_id)}});
@@ -54,10 +53,9 @@ class FakeNode {
 
   ClusterStatus status_;
   ReplyMap replies_;
-  std::promise<void> start_;
   std::mutex mutex_;
   std::vector<std::string> history_;
-  HttpServer server_;
+  TestServer server_;
 };
 
 class ClusterClientTest : public testing::Test {
@@ -151,6 +149,15 @@ TEST_F(ClusterClientTest, SendsRecoveryAndCancelToTheirPaths) {
   EXPECT_EQ(client.submit_request({.request_id = "a", .command = Cancel{"b"}}),
             make_acknowledgement());
   EXPECT_THAT(node.get_history(), ElementsAre("recover", "a"));
+}
+
+TEST_F(ClusterClientTest, MutesThroughAVoterOnlyIfTheSinkIsUnreachable) {
+  auto& voter = add_node(1);
+  EXPECT_TRUE(is_acknowledged(client.send_sink_command(SinkVerb::kMute)));
+  auto& sink = add_node(config.rig.get_sink().value);
+  EXPECT_TRUE(is_acknowledged(client.send_sink_command(SinkVerb::kMute)));
+  EXPECT_THAT(voter.get_history(), ElementsAre("sink command"));
+  EXPECT_THAT(sink.get_history(), ElementsAre("sink command"));
 }
 
 }  // namespace

@@ -3,12 +3,28 @@
 #include <gmock/gmock.h>
 
 #include "control/fixtures.h"
+#include "control/status_json.h"
 
 namespace cuelock {
 namespace {
 
 using testing::HasSubstr;
 using testing::StartsWith;
+
+std::string format_voter_status(const ClusterStatus& status, const Rig& rig) {
+  return format_status({NodeId(0), status, encode_status(status, NodeId(0), rig)}, rig);
+}
+
+TEST(ReportFormat, PrintsTheShowWithoutControlCharacters) {
+  const auto rig = make_control_rig();
+  auto status = make_healthy_status(rig);
+  status.show = make_show_status();
+  EXPECT_THAT(format_voter_status(status, rig),
+              HasSubstr("Performance 1\n"
+                        "Show        \"Arena\", chase armed\n"
+                        "List        main: next is cue 2 \"Encore\\x1b\"\n"
+                        "Timecode    house: 00:00:02:00 at 25 fps, rolling, from voter-1\n"));
+}
 
 TEST(ReportFormat, ReportsDeferralsSkippedSurfacesAndRefusals) {
   const auto rig = make_control_rig();
@@ -29,7 +45,7 @@ TEST(ReportFormat, PrintsSurfacesThenSummaryThenAlarms) {
   status.surfaces[1].standby.reset();
   status.out_of_service = {SurfaceId(2)};
   status.derive_readiness(rig, true);
-  EXPECT_THAT(format_status(status, NodeId(0), rig),
+  EXPECT_THAT(format_voter_status(status, rig),
               StartsWith("SURFACE      ON AIR       STANDBY        EPOCH  STATE\n"
                          "surface-0    surface-0-a  surface-0-b        1  ok\n"
                          "surface-1    surface-1-a  none               1  NO STANDBY\n"
@@ -50,7 +66,7 @@ TEST(ReportFormat, ShowsVerificationProgress) {
                      {.verified_bytes = 3, .total_bytes = 4, .remaining_time = 1s}},
                     {rig.get_player(SurfaceId(0), 1),
                      {.verified_bytes = 1, .total_bytes = 4, .remaining_time = 2500ms}}};
-  EXPECT_THAT(format_status(status, NodeId(0), rig),
+  EXPECT_THAT(format_voter_status(status, rig),
               HasSubstr("Verifying   surface-0-b (25%, 3 s left) and 1 more\n"));
   EXPECT_THAT(format_media_status(status, rig), HasSubstr("verifying  75%, 1 s left"));
   EXPECT_THAT(format_media_status(status, rig), HasSubstr("surface-47-b  no report\n"));

@@ -34,6 +34,17 @@ inline ClusterStatus make_healthy_status(const Rig& rig) {
   return status;
 }
 
+/// One list with the playhead on its second cue, and rolling timecode.
+inline ShowStatus make_show_status() {
+  const CueList list{"main", {{"1", "Intro"}, {"2", "Encore\x1b"}}, "house", TimecodeRate::k25};
+  return {
+      .show = std::make_shared<const Show>(
+          Show{"Arena", {list}, {{"wall", {SurfaceId(4), SurfaceId(5)}}}}),
+      .show_index = LogIndex(3),
+      .lists = {{.playhead_index = 1}},
+      .timecode_sources = {{"house", TimecodeState::kRolling, {TimecodeRate::k25, 50}, NodeId(1)}}};
+}
+
 inline Reply make_acknowledgement() {
   return {.status = ReplyStatus::kAcknowledged,
           .log_index = LogIndex(812),

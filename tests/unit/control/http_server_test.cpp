@@ -1,103 +1,13 @@
 #include "control/http_server.h"
 
-#include <gmock/gmock.h>
-
-#include <boost/json/serialize.hpp>
-#include <future>
-#include <ranges>
-
-#include "control/fixtures.h"
-#include "control/request_json.h"
-#include "control/test_connection.h"
+#include "control/http_fixture.h"
+#include "showfile/show_file.h"
 #include "system/clock.h"
 
 namespace cuelock {
 namespace {
 
 using testing::HasSubstr;
-
-const Rig kRig = make_control_rig();
-
-std::string format_header(std::string_view method_and_path, std::string_view token,
-                          std::string_view fields = "") {
-  return fmt::format("{} HTTP/1.1\r\nauthorization: bearer {}\r\n{}\r\n", method_and_path, token,
-                     fields);
-}
-
-std::string format_post_header(std::size_t byte_count, std::string_view path = kCuesPath,
-                               std::string_view token = "operator") {
-  return format_header(fmt::format("POST {}", path), token,
-                       fmt::format("Content-Length: {}\r\n", byte_count));
-}
-
-std::string format_post(const std::string& body, std::string_view path = kCuesPath,
-                        std::string_view token = "operator") {
-  return format_post_header(body.size(), path, token) + body;
-}
-
-std::string format_cue(const std::string& request_id) {
-  return serialize(encode_request(make_stop_cue(request_id), kRig));
-}
-
-void expect_refusal(TestConnection& connection, std::string_view request, int status,
-                    std::string_view reason) {
-  connection.send_bytes(request);
-  const auto response = connection.read_response();
-  EXPECT_EQ(response.status, status);
-  EXPECT_EQ(response.body.at("status"), "refused");
-  EXPECT_EQ(response.body.at("reason").as_string(), reason);
-}
-
-/// The test's thread takes the role of the protocol thread.
-class HttpServerTest : public testing::Test {
- public:
-  TestConnection open_connection() {
-    if (!server) server = std::make_unique<HttpServer>(kRig, node, options);
-    return TestConnection(server->get_port());
-  }
-
-  ControlInput wait_for_input() {
-    if (!wait_until_readable(notifier.get_descriptor(), kTestTimeout)) {
-      throw std::runtime_error("the server produced no input");
-    }
-    notifier.consume_notifications();
-    return server->take_input();
-  }
-
-  std::vector<ControlAttempt> wait_for_attempts(std::size_t count) {
-    std::vector<ControlAttempt> attempts;
-    while (attempts.size() < count) {
-      std::ranges::move(wait_for_input().attempts, std::back_inserter(attempts));
-    }
-    EXPECT_EQ(attempts.size(), count);
-    return attempts;
-  }
-
-  /// Replies in reverse order, one batch per attempt.
-  std::vector<ControlAttempt> acknowledge_attempts(std::size_t count) {
-    auto attempts = wait_for_attempts(count);
-    for (const auto& attempt : std::views::reverse(attempts)) {
-      server->deliver_replies({{attempt.id, make_acknowledgement()}});
-    }
-    return attempts;
-  }
-
-  void expect_acknowledgement(TestConnection& connection) {
-    connection.send_bytes(format_post(format_cue("a")));
-    EXPECT_EQ(acknowledge_attempts(1).at(0).request, make_stop_cue("a"));
-    const auto response = connection.read_response();
-    EXPECT_EQ(response.status, 200);
-    EXPECT_EQ(response.body.at("assigned_frame"), 4023);
-  }
-
-  Notifier notifier;
-  NodeId node;
-  HttpServerOptions options{.host = "127.0.0.1",
-                            .operator_token = "operator",
-                            .viewer_token = "viewer",
-                            .on_input = [this] { notifier.notify(); }};
-  std::unique_ptr<HttpServer> server;
-};
 
 TEST_F(HttpServerTest, KeepsTheConnectionAfterRefusals) {
   auto connection = open_connection();
@@ -107,14 +17,14 @@ TEST_F(HttpServerTest, KeepsTheConnectionAfterRefusals) {
   for (const auto* token : {"", "operato", "operatoR", "operator2"}) {
     expect_refusal(connection, format_post(cue, kCuesPath, token), 401, "unauthorized");
   }
-  for (const auto path : {kCuesPath, kCancelPath, kServicePath, kRecoverPath}) {
-    expect_refusal(connection, format_post(cue, path, "viewer"), 403, "forbidden");
+  for (const auto& route : kRoutes | std::views::filter(&Route::changes_state)) {
+    expect_refusal(connection, format_post(cue, route.path, "viewer"), 403, "forbidden");
   }
   expect_refusal(connection, format_post(cue, "/v1/cue"), 404, "not_found");
   expect_refusal(connection, format_header("GET /v1/recover", "operator"), 405,
                  "method_not_allowed");
   expect_refusal(connection, format_post("{"), 400, "invalid_json");
-  expect_refusal(connection, format_post(cue, kCancelPath), 400, "invalid_request");
+  expect_refusal(connection, format_post(cue, "/v1/cancel"), 400, "invalid_request");
   EXPECT_FALSE(server->take_input().recovery_requested);
   expect_acknowledgement(connection);
 }
@@ -141,9 +51,9 @@ TEST_F(HttpServerTest, RefusesOneBadElementOfAnArrayAlone) {
 TEST_F(HttpServerTest, RoutesCancelServiceAndRecover) {
   auto connection = open_connection();
   connection.send_bytes(
-      format_post(R"({"request_id": "a", "target_request_id": "t"})", kCancelPath) +
+      format_post(R"({"request_id": "a", "target_request_id": "t"})", "/v1/cancel") +
       format_post(R"({"request_id": "b", "surface": "surface-3", "in_service": false})",
-                  kServicePath));
+                  "/v1/service"));
   const auto attempts = wait_for_attempts(2);
   EXPECT_EQ(attempts[0].request.command, Command(Cancel{"t"}));
   EXPECT_EQ(attempts[1].request.command, Command(ServiceChange{SurfaceId(3), false}));
@@ -154,7 +64,7 @@ TEST_F(HttpServerTest, RoutesCancelServiceAndRecover) {
   EXPECT_TRUE(wait_for_input().recovery_requested);
 }
 
-TEST_F(HttpServerTest, ServesOnlyStatusOnTheSink) {
+TEST_F(HttpServerTest, ServesStatusButNoCuesOnTheSink) {
   node = kRig.get_sink();
   auto connection = open_connection();
   expect_refusal(connection, format_post(format_cue("a")), 404, "not_found");
@@ -173,7 +83,15 @@ TEST_F(HttpServerTest, PipelinesUpToTheLimitAndRespondsInOrder) {
   }
   connection.send_bytes(requests);
   connection.shut_down_sending();
-  acknowledge_attempts(kMaxPipelineDepth);
+  // While the first request is unanswered, no response can be sent.
+  const auto first_window = wait_for_attempts(kSenderWindow);
+  for (const auto& attempt : first_window | std::views::drop(1)) {
+    server->deliver_replies({{attempt.id, make_acknowledgement()}});
+  }
+  acknowledge_attempts(kSenderWindow - 1);
+  EXPECT_EQ(acknowledge_attempts(1).at(0).request.request_id,
+            std::to_string(kMaxPipelineDepth - 1));
+  server->deliver_replies({{first_window[0].id, make_acknowledgement()}});
   for (std::size_t index = 0; index < kRequestCount; ++index) {
     if (index == kMaxPipelineDepth) acknowledge_attempts(3);
     ASSERT_EQ(connection.read_response().body.at("request_id").as_string(), std::to_string(index));
@@ -184,17 +102,15 @@ TEST_F(HttpServerTest, PipelinesUpToTheLimitAndRespondsInOrder) {
 TEST_F(HttpServerTest, UsesTheKernelReceiveTimeWhenItsThreadIsLate) {
   // Linux enables timestamping asynchronously for the first socket that asks for it. This server
   // keeps it enabled, and the loop repeats until it has taken effect.
-  const HttpServer first_server(kRig, node, options);
+  const TestServer first_server(kRig, node, options);
   const auto deadline = read_monotonic_clock() + kTestTimeout;
   while (read_monotonic_clock() < deadline) {
-    std::promise<void> start;
-    options.on_thread_start = [started = start.get_future().share()] { started.wait(); };
-    server.reset();
+    create_server();
     auto connection = open_connection();
     const auto before_send = read_monotonic_clock();
     connection.send_bytes(format_post(format_cue("a")));
     const auto before_start = read_monotonic_clock();
-    start.set_value();
+    server->start_thread();
     const auto arrival = wait_for_attempts(1).at(0).arrival;
     ASSERT_GE(arrival, before_send);
     if (arrival <= before_start) return;
@@ -224,7 +140,8 @@ TEST_F(HttpServerTest, AcceptsFourThousandCuesForAllSurfacesAfterContinue) {
                     fmt::format("Expect: 100-continue\r\nContent-Length: {}\r\n", body.size())));
   EXPECT_EQ(connection.read_response().status, 100);
   connection.send_bytes(body);
-  acknowledge_attempts(4000);
+  acknowledge_attempts(kSenderWindow);
+  acknowledge_attempts(4000 - kSenderWindow);
   EXPECT_EQ(connection.read_response().body.as_array().size(), 4000);
 }
 
@@ -248,19 +165,75 @@ TEST_F(HttpServerTest, RefusesAndClosesWithoutWaitingForTheBody) {
   check_refusal("GO 17\r\n\r\n", 400, "invalid_http");
 }
 
-TEST_F(HttpServerTest, LimitsArrayLengthAndPendingCues) {
-  const auto format_array = [](std::size_t length) {
-    return format_post(
-        serialize(boost::json::array(length, encode_request(make_stop_cue("a"), kRig))));
-  };
+TEST_F(HttpServerTest, LimitsTheArrayLength) {
+  const boost::json::array cues(kMaxArrayLength + 1, encode_request(make_stop_cue("a"), kRig));
   auto connection = open_connection();
-  expect_refusal(connection, format_array(kMaxArrayLength + 1), 413, "too_large");
-  for (std::size_t count = 0; count < kMaxPendingReplyCount; count += kMaxArrayLength) {
-    connection.send_bytes(format_array(kMaxArrayLength));
+  expect_refusal(connection, format_post(serialize(cues)), 413, "too_large");
+}
+
+TEST_F(HttpServerTest, KeepsTheOrderOfRequestsAfterALargeBody) {
+  auto connection = open_connection();
+  connection.send_bytes(format_post(format_cue("a") + std::string(kMaxInlineBodyBytes, ' ')) +
+                        format_post(format_cue("b")));
+  for (const auto* expected : {"a", "b"})
+    EXPECT_EQ(acknowledge_attempts(1).at(0).request.request_id, expected);
+}
+
+TEST_F(HttpServerTest, GivesEachGoWithoutABodyItsOwnIdAndTheClientAddress) {
+  auto connection = open_connection();
+  connection.send_bytes(format_header("POST /v1/go", "operator") + format_post("{}", "/v1/go"));
+  const auto attempts = acknowledge_attempts(2);
+  const Request& request = attempts[0].request;
+  EXPECT_EQ(request.command, Command(TransportCommand{{{TransportVerb::kGo}}}));
+  EXPECT_EQ(request.console, "127.0.0.1");
+  EXPECT_NE(request.request_id, attempts[1].request.request_id);
+  EXPECT_EQ(connection.read_response().body.at("request_id").as_string(), request.request_id);
+}
+
+TEST_F(HttpServerTest, ResolvesTheSurfaceGroupsOfTheLoadedShow) {
+  auto connection = open_connection();
+  const auto request =
+      format_post(R"([{"surfaces": ["surface-0", "wall"], "layer": 1, "level": 1}])", "/v1/levels");
+  expect_refusal(connection, request, 400, "invalid_request");
+  server->deliver_show(make_show_status().show);
+  expect_acknowledgement(connection);
+  connection.send_bytes(request);
+  EXPECT_EQ(connection.read_response().status, 202);
+  EXPECT_EQ(wait_for_input().levels.at(0).surfaces,
+            SurfaceSet({SurfaceId(0), SurfaceId(4), SurfaceId(5)}));
+}
+
+TEST_F(HttpServerTest, SubmitsTheNextPartOfAShowOnlyAfterAnAcknowledgement) {
+  Show show{.lists = {{"main"}}};
+  for (int number = 1; number <= 400; ++number) {
+    show.lists[0].cues.push_back({std::to_string(number), std::string(500, 'a')});
   }
-  wait_for_attempts(kMaxPendingReplyCount);
+  auto connection = open_connection();
+  expect_refusal(connection, format_post("version = ", "/v1/show"), 400, "invalid_show");
+  connection.send_bytes(format_post(format_show(show, kRig), "/v1/show"));
+  acknowledge_attempts(1);
+  const auto second_part = wait_for_attempts(1).at(0);
+  EXPECT_EQ(std::get<ShowPart>(second_part.request.command).part_index, 1);
   auto second_connection = open_connection();
-  expect_refusal(second_connection, format_post(format_cue("b")), 503, "overloaded");
+  expect_refusal(second_connection, format_post("", "/v1/show"), 503, "overloaded");
+  server->deliver_replies({{second_part.id, make_refusal(RefusalReason::kShowLoadInterrupted)}});
+  EXPECT_EQ(connection.read_response().body.at("reason"), "show_load_interrupted");
+  expect_acknowledgement(connection);
+}
+
+TEST_F(HttpServerTest, PermitsExactlyTheOriginsOfTheCluster) {
+  auto connection = open_connection();
+  for (const auto* origin : {"null", "http://foh:81", "https://foh", "http://127.0.0.1:78110"}) {
+    const auto field = fmt::format("Origin: {}\r\n", origin);
+    for (const auto* request : {"POST /v1/go", "OPTIONS /v1/go", "GET /v1/websocket"}) {
+      expect_refusal(connection, format_header(request, "operator", field), 403,
+                     "forbidden_origin");
+    }
+  }
+  connection.send_bytes("OPTIONS /v1/go HTTP/1.1\r\nOrigin: http://foh\r\n\r\n");
+  const auto response = connection.read_response();
+  EXPECT_EQ(response.status, 200);
+  EXPECT_THAT(response.header, HasSubstr("Access-Control-Allow-Origin: http://foh\r\n"));
 }
 
 TEST_F(HttpServerTest, LimitsTheSumOfPartlyReceivedBodies) {
@@ -313,7 +286,7 @@ TEST_F(HttpServerTest, RebindsItsPortOnlyAfterStopping) {
   connection.send_bytes(format_post(format_cue("unanswered")));
   wait_for_attempts(1);
   options.port = server->get_port();
-  EXPECT_THROW(HttpServer(kRig, node, options), std::system_error);
+  EXPECT_THROW(TestServer(kRig, node, options), std::system_error);
   server.reset();
   EXPECT_TRUE(connection.wait_until_closed());
   connection = open_connection();

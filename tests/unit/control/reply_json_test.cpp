@@ -28,7 +28,7 @@ TEST(ReplyJson, EncodesAnAcknowledgement) {
 TEST(ReplyJson, UsesStatus503ExactlyForRefusalsThatAreNotFinal) {
   for (int value = 1; value <= static_cast<int>(RefusalReason::kOverloaded); ++value) {
     const auto reason = static_cast<RefusalReason>(value);
-    if (reason > RefusalReason::kMediaSwitchRefused && reason < RefusalReason::kNoQuorum) continue;
+    if (reason > RefusalReason::kShowLoadInterrupted && reason < RefusalReason::kNoQuorum) continue;
     const auto reply = make_refusal(reason);
     const auto json = encode_reply("a", reply, kRig);
     EXPECT_EQ(json.at("final"), is_final(reply.reason));
@@ -69,6 +69,15 @@ TEST(ReplyJson, NamesPlayersWithoutTheMediaVersion) {
   const auto json = encode_reply("a", reply, kRig);
   EXPECT_EQ(json.at("players_without_media").at(1), "surface-9-a");
   EXPECT_THAT(explain_reply(reply, kRig), HasSubstr("surface-0-b, surface-9-a"));
+  EXPECT_EQ(decode_reply(json, kNames), reply);
+}
+
+TEST(ReplyJson, EscapesTextAndRoundTripsTheResolvedCue) {
+  auto reply = make_acknowledgement();
+  reply.list = "main";
+  reply.cue_number = "12.5";
+  const auto json = encode_reply("\"\\\n\x01é\xff", reply, kRig);
+  EXPECT_EQ(json.at("request_id"), "\"\\\n\x01é");
   EXPECT_EQ(decode_reply(json, kNames), reply);
 }
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "control/fixtures.h"
+#include "control/test_server.h"
 
 namespace cuelock {
 namespace {
@@ -16,17 +17,18 @@ constexpr std::string_view kActivation =
 class MediaDispatchTest : public testing::Test {
  protected:
   /// The request that reaches the voter. Without one, `response` is the refusal.
-  std::optional<Request> post_body(Route route, std::string_view body) {
-    dispatcher.dispatch_request(route, body, {},
-                                [this](HttpResponse actual) { response = std::move(actual); });
-    const auto attempts = dispatcher.take_input().attempts;
+  std::optional<Request> post_body(Endpoint endpoint, std::string_view body) {
+    dispatcher.dispatch_text(get_route(endpoint), std::string(body), {},
+                             [this](HttpResponse actual) { response = std::move(actual); });
+    run_handlers(hub);
+    const auto attempts = hub.take_input().attempts;
     return attempts.empty() ? std::nullopt : std::optional(attempts.front().request);
   }
 
   std::optional<Request> post_play(std::string_view asset, int position) {
-    return post_body(Route::kCues, fmt::format(R"({{"request_id": "a", "actions": [{{
+    return post_body(Endpoint::kCues, fmt::format(R"({{"request_id": "a", "actions": [{{
         "type": "play", "surfaces": "all", "layer": 0, "asset": "{}", "position_frames": {}}}]}})",
-                                               asset, position));
+                                                  asset, position));
   }
 
   const Rig rig = make_control_rig();
@@ -34,24 +36,28 @@ class MediaDispatchTest : public testing::Test {
       {"asset-0", 0}, {"asset-1", 10}, {"asset-2", 600}, {"asset-3", 600}, {"encore", 90}};
   bool staged = false;
   HttpResponse response;
-  RequestDispatcher dispatcher{rig, NodeId(0), [] {},
-                               [this](NameIndex& names) {
-                                 if (staged) names.add_media_version(kVersion, assets);
-                               }};
+  ControlHub hub{rig,
+                 NodeId(0),
+                 {[] {},
+                  [this](NameIndex& names) {
+                    if (staged) names.add_media_version(kVersion, assets);
+                  }}};
+  DocumentService documents{hub, {}};
+  RequestDispatcher dispatcher{hub, documents};
 };
 
 TEST_F(MediaDispatchTest, BuildsTheSwitchOnceTheManifestIsStaged) {
-  EXPECT_FALSE(post_body(Route::kMedia, kActivation));
+  EXPECT_FALSE(post_body(Endpoint::kMedia, kActivation));
   EXPECT_EQ(response.status, 503);
   EXPECT_THAT(response.body, HasSubstr("no manifest of media version 0000000000000abc"));
   staged = true;
   const Request expected{"a", "",
                          MediaSwitch{kVersion, {0, 10, 600, 600, 90}, rig.get_all_surfaces()}};
-  EXPECT_TRUE(post_body(Route::kMedia, kActivation) == expected);
+  EXPECT_TRUE(post_body(Endpoint::kMedia, kActivation) == expected);
 }
 
 TEST_F(MediaDispatchTest, RejectsAMalformedVersion) {
-  EXPECT_FALSE(post_body(Route::kMedia, R"({"request_id": "a", "media_version": "abc"})"));
+  EXPECT_FALSE(post_body(Endpoint::kMedia, R"({"request_id": "a", "media_version": "abc"})"));
   EXPECT_EQ(response.status, 400);
   EXPECT_THAT(response.body, HasSubstr("16 hexadecimal digits"));
 }
@@ -68,13 +74,15 @@ TEST_F(MediaDispatchTest, ForwardsRetriesOfRemovedAndShortenedAssetsUnchanged) {
   const auto shortened = post_play("asset-1", 599);
   ASSERT_TRUE(removed && shortened);
   staged = true;
-  dispatcher.deliver_media_version(kVersion);
+  hub.deliver_media_version(kVersion);
+  run_handlers(hub);
   EXPECT_TRUE(post_play("asset-0", 0) == removed);
   EXPECT_TRUE(post_play("asset-1", 599) == shortened);
 }
 
 TEST_F(MediaDispatchTest, GivesNoFinalRefusalWithoutTheActiveManifest) {
-  dispatcher.deliver_media_version(kVersion);
+  hub.deliver_media_version(kVersion);
+  run_handlers(hub);
   EXPECT_TRUE(post_play("asset-2", 0));
   EXPECT_FALSE(post_play("encore", 0));
   EXPECT_THAT(response.body, HasSubstr(R"("reason":"manifest_missing","final":false)"));

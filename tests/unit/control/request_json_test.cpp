@@ -18,7 +18,7 @@ const Rig kRig = make_control_rig();
 const NameIndex kNames(kRig);
 
 Result<Request> parse_request(std::string_view text) {
-  return parse_json(text).and_then([](const auto& json) { return decode_request(json, kNames); });
+  return cuelock::parse_request(text, kNames);
 }
 
 /// Decodes `action` as the second action of a cue.
@@ -39,7 +39,7 @@ std::string draw_identifier() {
 }
 
 Action draw_action() {
-  Action action{.type = static_cast<ActionType>(draw_integer(5)),
+  Action action{.type = static_cast<ActionType>(draw_integer(6)),
                 .layer = static_cast<std::size_t>(draw_integer(kLayerCount - 1))};
   for (auto count = draw_integer(20); count >= 0; --count) {
     action.surfaces.insert(SurfaceId(draw_integer(47)));
@@ -53,8 +53,22 @@ Action draw_action() {
   } else if (action.type == ActionType::kFade) {
     action.opacity = draw_integer(kFullOpacity);
     action.duration_frames = draw_integer(kMaxFrameCount);
+  } else if (action.type == ActionType::kLevel) {
+    action.opacity = draw_integer(kFullOpacity);
   }
   return action;
+}
+
+TransportOperation draw_operation() {
+  using enum TransportVerb;
+  TransportOperation operation{TransportVerb(draw_integer(static_cast<int>(kDisarmChase)))};
+  const auto verb = operation.verb;
+  if (uses_list(verb) && draw_integer(1) == 0) operation.list = draw_identifier();
+  if (verb <= kGoto || verb == kSetPlayhead || verb == kStopCue) {
+    operation.cue_number = fmt::format("{}.5", draw_integer(999));
+  }
+  if (verb == kActions) operation.actions = {draw_action()};
+  return operation;
 }
 
 Request draw_request() {
@@ -62,6 +76,10 @@ Request draw_request() {
   if (draw_integer(1) == 0) request.console = draw_identifier();
   if (draw_integer(5) == 0) {
     request.command = ServiceChange{SurfaceId(draw_integer(47)), draw_integer(1) == 1};
+    return request;
+  }
+  if (draw_integer(3) == 0) {
+    request.command = TransportCommand{{draw_operation(), draw_operation()}};
     return request;
   }
   const auto timing = draw_integer(2);
@@ -86,6 +104,32 @@ RC_GTEST_PROP(RequestJson, GivesAValidRequestOrAPrintableErrorForCorruptedText, 
     RC_ASSERT(validate_request(*request, kRig).has_value());
   } else {
     RC_ASSERT(parse_json(serialize(boost::json::string(request.error().message))).has_value());
+  }
+}
+
+RC_GTEST_PROP(RequestJson, DecodesSurfacesInAnyOrderAndWithRepeats, ()) {
+  SurfaceSet expected;
+  boost::json::array names;
+  for (auto count = draw_integer(80), index = draw_integer(47); count >= 0; --count) {
+    expected.insert(SurfaceId(index));
+    names.emplace_back(kRig.surfaces.at(index).name);
+    index = draw_integer(3) == 0 ? draw_integer(47) : (index + 1) % 48;
+  }
+  const boost::json::object action{{"layer", 0}, {"surfaces", names}, {"type", "stop"}};
+  RC_ASSERT(parse_action(serialize(action)).value().surfaces == expected);
+}
+
+RC_GTEST_PROP(RequestJson, RejectsEveryTruncatedRequest, ()) {
+  const auto text = serialize(encode_request(draw_request(), kRig));
+  const auto request = parse_request(text.substr(0, draw_integer(std::ssize(text) - 1)));
+  RC_ASSERT(get_error_message(request).starts_with("invalid JSON at line 1"));
+}
+
+TEST(RequestJson, NormalizesCueNumbers) {
+  for (const auto* number : {"5", "5.0", R"("05")", R"(" 5.000")"}) {
+    const auto request = parse_request(fmt::format(
+        R"({{"request_id": "a", "operations": [{{"verb": "go", "cue_number": {}}}]}})", number));
+    EXPECT_EQ(std::get<TransportCommand>(request.value().command).operations.at(0).cue_number, "5");
   }
 }
 
@@ -151,7 +195,7 @@ TEST(RequestJson, NamesTheFieldAndValueOfAnInvalidAction) {
   check_error({{"surfaces", Array{"surface-0", "wall"}}}, R"(surfaces[1] is "wall")");
   check_error({{"surfaces", Array{0, 1}}}, "surfaces[0] is 0");
   check_error({{"surfaces", Array()}}, "surfaces is empty");
-  check_error({{"surfaces", "surface-0"}}, R"(surfaces is "surface-0"; it must be an array)");
+  check_error({{"surfaces", "wall"}}, R"(surfaces is "wall"; it must be an array)");
   check_error({{"layer", -1}}, "layer is -1");
   check_error({{"layer", 16}}, "layer is 16");
   check_error({{"layer", 1.5}}, "layer is 1.5");
@@ -175,6 +219,13 @@ TEST(RequestJson, NamesTheFieldOfAnInvalidRequest) {
        "mutually exclusive"},
       {R"({"request_id": "a", "surface": "wall", "in_service": true})", R"(surface is "wall")"},
       {"{\n  \"request_id\": 'a'}", "line 2, column 17"},
+      {R"({"operations": [{"verb": "go", "cue_number": " "}]})",
+       R"(operations[0].cue_number is " ")"},
+      {R"({"operations": [{"verb": "anchor"}]})", "it must be one of go, start,"},
+      {R"({"operations": [{"verb": "panic", "list": "main"}]})", R"("list" is an unknown field)"},
+      {R"({"at_frame": 99999999999999999999})", "does not fit in 64 bits"},
+      {std::string(16, '[') + "1" + std::string(16, ']'), "the value is an array"},
+      {std::string(17, '[') + "1" + std::string(17, ']'), "nesting exceeds 16 levels"},
       {"{} {}", "extra data"},
       {"", "incomplete"},
       {std::string(100'000, '['), "nesting exceeds 16 levels"}};

@@ -28,14 +28,16 @@ TEST_F(StatusJson, EncodesAHealthyCluster) {
   auto json = encode_status(status, voter, rig);
   json.at("surfaces").as_array().resize(1);
   EXPECT_EQ(json, parse_json(R"({"node": "voter-0", "ready": true, "redundant": true,
-      "muted": false, "presenting": true, "leader": "voter-2", "show_frame": 4020,
+      "muted": false, "mute_reason": null, "release_margin_ns": null,
+      "presenting": true, "leader": "voter-2", "show_frame": 4020,
       "clock_error_ns": 0, "term": 0, "last_index": 0, "release_index": 0,
       "frame_log_failing": false, "state": "follower", "standing": "admitted",
       "healthy_voters": ["voter-0", "voter-1", "voter-2"], "alarms": [],
       "media_version": null, "previous_media_version": null, "players": [],
       "surfaces": [{"name": "surface-0", "epoch": 1, "on_air": "surface-0-a",
                     "standby": "surface-0-b", "takeover_frame": 0, "dark": false,
-                    "in_service": true, "content_differs": false, "blocks_cues": false}]})")
+                    "in_service": true, "content_differs": false, "blocks_cues": false,
+                    "drained": [], "output": null}]})")
                       .value());
   EXPECT_EQ(get_voter_state(status, NodeId(2)), "leader");
 }
@@ -51,6 +53,10 @@ TEST_F(StatusJson, RoundTripsHealthyAndDegradedClusters) {
                          .out_of_service = {SurfaceId(5)},
                          .surfaces = status.surfaces};
   degraded.surfaces[3] = {.takeover_frame = ShowFrame(8), .dark = true, .content_differs = true};
+  degraded.surfaces[4].drained = rig.get_player(SurfaceId(4), 1);
+  degraded.mute = MuteState::kAfterRestart;
+  status.release_margin = 9ms;
+  status.outputs = {FrameRecord{ShowFrame(4019), Epoch(1), 7, UINT64_MAX, 0xabc}};
   for (const auto& original : {status, degraded}) {
     const auto json = encode_status(original, voter, rig);
     const auto decoded = decode_status(json, NameIndex(rig)).value();
@@ -121,6 +127,22 @@ TEST_F(StatusJson, ReportsMediaProgressAndAlarms) {
   EXPECT_THAT(list_alarms(status, voter, rig),
               ElementsAre(match_alarm("media_missing", "surface-0-b"),
                           match_alarm("media_damaged", "surface-1-a")));
+}
+
+TEST_F(StatusJson, RaisesAlarmsForTheMuteAndTheShow) {
+  status.mute = MuteState::kRequested;
+  status.show = make_show_status();
+  EXPECT_THAT(list_alarms(status, voter, rig),
+              ElementsAre(match_alarm("muted", "cuelock restore")));
+  status.mute = MuteState::kAfterRestart;
+  status.show->lists[0].rate_mismatch = true;
+  status.show->refused_go = {"a", "desk\xff", TransportVerb::kGo,
+                             make_refusal(RefusalReason::kEndOfList)};
+  EXPECT_THAT(list_alarms(status, voter, rig),
+              ElementsAre(match_alarm("muted_after_restart", "cuelock performance start"),
+                          match_alarm("go_refused", "cuelock playhead"),
+                          match_alarm("timecode_rate_mismatch", "25 fps of the list main")));
+  EXPECT_EQ(encode_status(status, voter, rig).at("refused_go").at("console"), "desk");
 }
 
 }  // namespace

@@ -57,6 +57,18 @@ class TestConnection {
     return response;
   }
 
+  /// The first byte and the payload of a WebSocket frame.
+  std::pair<int, std::string> read_frame() {
+    const auto read_integer = [&](std::size_t byte_count) {
+      std::size_t value = 0;
+      for (const unsigned char byte : take_input(byte_count)) value = (value << 8U) | byte;
+      return value;
+    };
+    const auto first_byte = static_cast<int>(read_integer(1));
+    const auto length = read_integer(1);
+    return {first_byte, take_input(length < 126 ? length : read_integer(length == 126 ? 2 : 8))};
+  }
+
   /// Returns false if the server sends anything before it closes the connection.
   [[nodiscard]] bool wait_until_closed() { return input_.empty() && !receive_input(); }
 

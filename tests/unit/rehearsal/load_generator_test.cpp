@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "control/http_server.h"
+#include "control/test_server.h"
 #include "rehearsal/test_rig.h"
 
 namespace cuelock {
@@ -14,11 +14,10 @@ namespace {
 struct LoadGeneratorTest : testing::Test {
   LoadGeneratorTest() {
     for (const auto voter : config.rig.list_nodes(Role::kVoter)) {
-      const HttpServerOptions options{.host = "127.0.0.1",
-                                      .operator_token = "operator",
-                                      .viewer_token = "viewer",
-                                      .on_input = [] {}};
-      servers.push_back(std::make_unique<HttpServer>(config.rig, voter, options));
+      const HttpServerOptions options{
+          .host = "127.0.0.1", .operator_token = "operator", .viewer_token = "viewer"};
+      servers.push_back(std::make_unique<TestServer>(config.rig, voter, options));
+      servers.back()->start_thread();
       config.nodes.push_back({.host = options.host, .http_port = servers.back()->get_port()});
     }
   }
@@ -44,7 +43,7 @@ struct LoadGeneratorTest : testing::Test {
   }
 
   ClusterConfig config{.rig = make_test_rig(2), .operator_token = "operator"};
-  std::vector<std::unique_ptr<HttpServer>> servers;
+  std::vector<std::unique_ptr<TestServer>> servers;
   std::vector<Reply> replies{kMaxVoterCount, Reply{.status = ReplyStatus::kAcknowledged}};
 };
 

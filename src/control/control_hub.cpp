@@ -1,0 +1,240 @@
+#include "control/control_hub.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <mutex>
+#include <set>
+
+#include "config/secrets.h"
+
+namespace cuelock {
+namespace {
+
+template <typename Element>
+void move_elements(std::vector<Element>& source, std::vector<Element>& destination,
+                   std::size_t max_count = SIZE_MAX) {
+  if (destination.empty()) {
+    destination.swap(source);
+  } else {
+    std::ranges::move(source, std::back_inserter(destination));
+  }
+  if (destination.size() > max_count) {
+    destination.erase(destination.begin(), destination.end() - std::ptrdiff_t(max_count));
+  }
+}
+
+void merge_input(ControlInput source, ControlInput& destination) {
+  move_elements(source.attempts, destination.attempts);
+  move_elements(source.sink_commands, destination.sink_commands);
+  move_elements(source.levels, destination.levels, kMaxQueuedValueCount);
+  move_elements(source.timecodes, destination.timecodes, kMaxQueuedValueCount);
+  destination.recovery_requested |= source.recovery_requested;
+  destination.status_requested |= source.status_requested;
+  if (source.status_requested) destination.last_decision_index = source.last_decision_index;
+}
+
+}  // namespace
+
+struct ControlHub::State {
+  State(const Rig& rig, ControlHubOptions hub_options)
+      : options(std::move(hub_options)), names(rig) {}
+
+  /// The input that the protocol thread gets once every socket that is ready now has been read, so
+  /// that simultaneous requests cost one wake-up and share a disk sync.
+  ControlInput& stage_input() {
+    if (!staged_input) boost::asio::post(io_context, [this] { publish_input(); });
+    return staged_input ? *staged_input : staged_input.emplace();
+  }
+
+  void publish_input() {
+    {
+      const std::scoped_lock lock(input_mutex);
+      merge_input(*std::exchange(staged_input, {}), published_input);
+    }
+    options.on_input();
+    attempts.report_overloads();
+  }
+
+  /// One status is in progress at a time, so every handler gets one that is newer than its query.
+  void request_status() {
+    if (status_in_progress || (queued_handlers.empty() && !update_due)) return;
+    status_in_progress = true;
+    current_handlers = std::exchange(queued_handlers, {});
+    stage_input().status_requested = true;
+    if (!std::exchange(update_due, false)) return;
+    current_subscribers = subscribers;
+    if (std::exchange(has_new_subscriber, false)) last_decision_index = {};
+    stage_input().last_decision_index = last_decision_index;
+  }
+
+  void handle_status(const std::shared_ptr<const StatusUpdate>& update) {
+    if (!update->decisions.empty()) last_decision_index = update->decisions.back().reply.log_index;
+    for (const auto& handler : std::exchange(current_handlers, {})) handler(update);
+    for (const auto& subscriber : std::exchange(current_subscribers, {})) {
+      if (const auto handler = subscriber.lock()) (*handler)(update);
+    }
+    status_in_progress = false;
+    request_status();
+  }
+
+  void poll_for_subscribers() {
+    std::erase_if(subscribers, [](const auto& subscriber) { return subscriber.expired(); });
+    if (subscribers.empty()) return;
+    update_due = true;
+    request_status();
+    update_timer.expires_after(kUpdateInterval);
+    update_timer.async_wait([this](boost::system::error_code) { poll_for_subscribers(); });
+  }
+
+  /// Declared first, because the handlers below may own sockets.
+  boost::asio::io_context io_context{1};
+  ControlHubOptions options;
+  NameIndex names;
+  std::shared_ptr<const Show> show = std::make_shared<const Show>();
+  /// A retry may name an asset of any version that has been active.
+  std::set<MediaVersion> logged_versions;
+  std::string process_id = generate_random_hex(sizeof(std::uint64_t));
+  std::uint64_t generated_id_count = 0;
+  AttemptTable attempts;
+
+  std::optional<ControlInput> staged_input;
+  std::mutex input_mutex;
+  ControlInput published_input;
+
+  bool status_in_progress = false;
+  std::vector<StatusHandler> queued_handlers;
+  std::vector<StatusHandler> current_handlers;
+  std::vector<std::weak_ptr<const StatusHandler>> subscribers;
+  std::vector<std::weak_ptr<const StatusHandler>> current_subscribers;
+  boost::asio::steady_timer update_timer{io_context};
+  bool update_due = false;
+  bool has_new_subscriber = false;
+  LogIndex last_decision_index;
+};
+
+ControlHub::ControlHub(const Rig& rig, NodeId node, ControlHubOptions options)
+    : rig_(rig), node_(node), state_(std::make_unique<State>(rig, std::move(options))) {
+  reload_media_names();
+}
+
+ControlHub::~ControlHub() = default;
+
+boost::asio::io_context& ControlHub::get_io_context() {
+  return state_->io_context;
+}
+
+const NameIndex& ControlHub::get_names() const {
+  return state_->names;
+}
+
+bool ControlHub::reload_media_names() {
+  const auto version_count = get_names().get_media_version_count();
+  state_->options.add_staged_media(state_->names);
+  return get_names().get_media_version_count() > version_count;
+}
+
+std::optional<MediaVersion> ControlHub::find_missing_manifest() const {
+  for (const auto version : state_->logged_versions) {
+    if (get_names().find_media_switch(version) == nullptr) return version;
+  }
+  return std::nullopt;
+}
+
+const std::shared_ptr<const Show>& ControlHub::get_show() const {
+  return state_->show;
+}
+
+const ReplyCounters& ControlHub::get_counters() const {
+  return state_->attempts.get_counters();
+}
+
+std::string ControlHub::generate_request_id(std::string_view prefix) {
+  return fmt::format("{}-{}-{}", prefix, state_->process_id, ++state_->generated_id_count);
+}
+
+void ControlHub::submit_request(Request request, LocalTime arrival, ReplyHandler on_reply,
+                                std::uint64_t connection_id) {
+  const auto sender_id =
+      request.console.empty() ? connection_id : std::hash<std::string>()(request.console);
+  state_->attempts.add_request(sender_id, std::move(request), arrival, std::move(on_reply),
+                               state_->stage_input());
+}
+
+void ControlHub::submit_sink_command(SinkVerb verb, NodeId player, ReplyHandler on_reply) {
+  const auto attempt = state_->attempts.add_handler(std::move(on_reply));
+  state_->stage_input().sink_commands.push_back({attempt, verb, player});
+}
+
+void ControlHub::submit_level(const Action& action) {
+  state_->stage_input().levels.push_back(action);
+}
+
+void ControlHub::submit_timecode(TimecodeReading reading, LocalTime frame_start) {
+  state_->stage_input().timecodes.push_back({std::move(reading), frame_start});
+}
+
+void ControlHub::force_recovery() {
+  state_->stage_input().recovery_requested = true;
+}
+
+void ControlHub::query_status(StatusHandler on_status) {
+  state_->queued_handlers.push_back(std::move(on_status));
+  state_->request_status();
+}
+
+Subscription ControlHub::subscribe(StatusHandler on_update) {
+  auto subscription = std::make_shared<const StatusHandler>(std::move(on_update));
+  state_->subscribers.push_back(subscription);
+  state_->has_new_subscriber = true;
+  if (state_->subscribers.size() == 1) state_->poll_for_subscribers();
+  return subscription;
+}
+
+ControlInput ControlHub::take_input() {
+  const std::scoped_lock lock(state_->input_mutex);
+  return std::exchange(state_->published_input, {});
+}
+
+void ControlHub::deliver_replies(std::vector<AttemptReply> replies) {
+  if (replies.empty()) return;
+  boost::asio::post(state_->io_context, [this, replies = std::move(replies)] {
+    auto admitted = state_->attempts.finish_attempts(replies);
+    if (!admitted.empty()) move_elements(admitted, state_->stage_input().attempts);
+  });
+}
+
+void ControlHub::deliver_status(ClusterStatus status, std::vector<Decision> decisions) {
+  auto update =
+      std::make_shared<const StatusUpdate>(StatusUpdate{std::move(status), std::move(decisions)});
+  boost::asio::post(state_->io_context,
+                    [this, update = std::move(update)] { state_->handle_status(update); });
+}
+
+void ControlHub::deliver_show(std::shared_ptr<const Show> show) {
+  boost::asio::post(state_->io_context, [this, show = std::move(show)] {
+    state_->names.set_surface_groups(show->surface_groups);
+    state_->show = show;
+  });
+}
+
+void ControlHub::deliver_media_version(MediaVersion version) {
+  boost::asio::post(state_->io_context, [this, version] {
+    if (state_->logged_versions.insert(version).second) reload_media_names();
+  });
+}
+
+ControlThread::ControlThread(ControlHub& hub)
+    : io_context_(hub.get_io_context()), thread_([this] {
+        ::pthread_setname_np(::pthread_self(), "control");
+        const auto work = boost::asio::make_work_guard(io_context_);
+        io_context_.run();
+      }) {}
+
+ControlThread::~ControlThread() {
+  io_context_.stop();
+  thread_.join();
+}
+
+}  // namespace cuelock

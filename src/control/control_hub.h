@@ -1,0 +1,138 @@
+#pragma once
+
+// The one connection between the control protocols and a node's protocol thread.
+//
+//   ControlHub hub(rig, node, options);
+//   HttpServer http(hub, http_options);  // Each adapter opens its sockets on hub.get_io_context().
+//   const ControlThread thread(hub);     // Declared last, so it stops before an adapter is
+//   destroyed.
+//
+// Every adapter runs on that one control thread, which has real-time priority. A handler must not
+// block, and must return after a bounded amount of input. Longer work belongs on a
+// BackgroundThread.
+
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include "control/attempt_table.h"
+#include "control/name_index.h"
+#include "model/status.h"
+
+namespace boost::asio {
+class io_context;  // NOLINT(readability-identifier-naming)
+}
+
+namespace cuelock {
+
+/// Applies separately to the levels and to the timecode readings of one protocol step. Beyond it,
+/// the oldest are dropped.
+inline constexpr std::size_t kMaxQueuedValueCount = 16'384;
+inline constexpr Duration kUpdateInterval = 100ms;
+inline constexpr std::size_t kMaxDecisionsPerUpdate = 1024;
+
+struct StatusUpdate {
+  ClusterStatus status;
+  /// Final answers to the requests of all consoles, in log order: those since the previous update,
+  /// or the latest ones after any call of `subscribe`. Compare Reply::log_index to skip repeats.
+  std::vector<Decision> decisions;
+};
+
+/// The update is immutable, so a handler may keep it and pass it to another thread.
+using StatusHandler = std::function<void(const std::shared_ptr<const StatusUpdate>&)>;
+/// The subscription ends when this pointer is reset or destroyed.
+using Subscription = std::shared_ptr<const StatusHandler>;
+
+struct ControlHubOptions {
+  /// Runs on the control thread after a batch of input. It must not block, and must cause the
+  /// protocol thread to call take_input.
+  std::function<void()> on_input;
+  /// Adds the media versions that were staged since the last call.
+  std::function<void(NameIndex&)> add_staged_media = [](NameIndex&) {};
+};
+
+class ControlHub {
+ public:
+  /// `rig` must outlive the hub.
+  ControlHub(const Rig& rig, NodeId node, ControlHubOptions options);
+  ControlHub(const ControlHub&) = delete;
+  ControlHub& operator=(const ControlHub&) = delete;
+  ~ControlHub();
+
+  // For any thread.
+
+  [[nodiscard]] boost::asio::io_context& get_io_context();
+  /// Has only the initial assets; validate requests against get_names().get_rig().
+  [[nodiscard]] const Rig& get_rig() const { return rig_; }
+  [[nodiscard]] NodeId get_node() const { return node_; }
+
+  // For adapters: on the control thread, or before it starts. Handlers run on that thread, and
+  // never inside the call that registers them.
+
+  /// Surfaces, the loaded show's surface groups, nodes and assets.
+  [[nodiscard]] const NameIndex& get_names() const;
+  /// Reads the disk for newly staged assets, and returns whether it found a new version. On the cue
+  /// path, call it only after a lookup has failed.
+  bool reload_media_names();
+  /// A version that the log has activated and whose manifest this host lacks.
+  [[nodiscard]] std::optional<MediaVersion> find_missing_manifest() const;
+  /// Never null. It has no lists until a show is loaded.
+  [[nodiscard]] const std::shared_ptr<const Show>& get_show() const;
+  [[nodiscard]] const ReplyCounters& get_counters() const;
+  /// `prefix`, a random number of this process and a counter, for a sender that supplies no id.
+  [[nodiscard]] std::string generate_request_id(std::string_view prefix);
+
+  /// `request` must have passed validate_request. `on_reply` runs once, within 2 s of `arrival`.
+  /// The sender is `request.console` or, if that is empty, `connection_id`.
+  void submit_request(Request request, LocalTime arrival, ReplyHandler on_reply,
+                      std::uint64_t connection_id = 0);
+  /// Bypasses the log. The reply is kAcknowledged once the sink has executed the command.
+  void submit_sink_command(SinkVerb verb, NodeId player, ReplyHandler on_reply);
+  void submit_mute(bool muted, ReplyHandler on_reply) {
+    submit_sink_command(muted ? SinkVerb::kMute : SinkVerb::kRestore, {}, std::move(on_reply));
+  }
+  /// Sets a fader, with no reply. `action` is a kLevel that has passed validate_actions.
+  void submit_level(const Action& action);
+  /// `frame_start` is when `reading.timecode` began.
+  void submit_timecode(TimecodeReading reading, LocalTime frame_start);
+  void force_recovery();
+  /// Calls `on_status` once. Concurrent queries share one status.
+  void query_status(StatusHandler on_status);
+  /// Calls `on_update` every kUpdateInterval. Without a subscriber the hub does not poll.
+  [[nodiscard]] Subscription subscribe(StatusHandler on_update);
+
+  // For the protocol thread.
+
+  /// The input since the last call. Cheap enough to call before every poll.
+  [[nodiscard]] ControlInput take_input();
+  /// Each attempt and each sink command needs exactly one reply. An empty vector costs nothing.
+  void deliver_replies(std::vector<AttemptReply> replies);
+  /// Must be called once for each input with `status_requested`.
+  void deliver_status(ClusterStatus status, std::vector<Decision> decisions = {});
+  void deliver_show(std::shared_ptr<const Show> show);
+  /// Reports a media version that the log has activated, now or earlier.
+  void deliver_media_version(MediaVersion version);
+
+ private:
+  struct State;
+
+  const Rig& rig_;
+  NodeId node_;
+  std::unique_ptr<State> state_;
+};
+
+/// Runs the handlers of a hub and its adapters, with the priority of the thread that creates it.
+class ControlThread {
+ public:
+  explicit ControlThread(ControlHub& hub);
+  ControlThread(const ControlThread&) = delete;
+  ControlThread& operator=(const ControlThread&) = delete;
+  /// Stops and joins the thread. Pending handlers never run.
+  ~ControlThread();
+
+ private:
+  boost::asio::io_context& io_context_;
+  std::thread thread_;
+};
+
+}  // namespace cuelock

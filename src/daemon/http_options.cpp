@@ -1,0 +1,18 @@
+#include "daemon/http_options.h"
+
+namespace cuelock {
+
+HttpServerOptions make_http_options(const ClusterConfig& config, const NodeConfig& node) {
+  HttpServerOptions options{.host = node.host,
+                            .port = node.http_port,
+                            .operator_token = config.operator_token,
+                            .viewer_token = config.viewer_token,
+                            .tls = config.tls};
+  for (const auto& peer : config.nodes) {
+    if (peer.http_port != 0)
+      options.node_urls.push_back({peer.name, peer.role, peer.get_http_url()});
+  }
+  return options;
+}
+
+}  // namespace cuelock

@@ -1,0 +1,33 @@
+#include "daemon/sink_host.h"
+
+#include "daemon/http_options.h"
+#include "runtime/file_disk.h"
+#include "runtime/frame_log_writer.h"
+#include "sink/sink.h"
+
+namespace cuelock {
+
+void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop) {
+  FileDisk disk(node.data_directory, node.marker_path, loop.make_waker());
+  FrameLogWriter frame_log(node.data_directory);
+  Sink sink(loop.get_context(), disk, frame_log);
+
+  ControlHub hub(config.rig, node.id, {.on_input = loop.make_waker()});
+  const HttpServer http(hub, make_http_options(config, node));
+  const ControlThread control_thread(hub);
+
+  loop.run_steps(sink, [&] {
+    const auto input = hub.take_input();
+    std::vector<AttemptReply> replies;
+    for (const auto& [id, verb, player] : input.sink_commands) {
+      replies.push_back({id, sink.execute_command(verb, player)
+                                 ? Reply{ReplyStatus::kAcknowledged}
+                                 : Reply{ReplyStatus::kRefused, RefusalReason::kNoStandby}});
+    }
+    sink.poll();
+    hub.deliver_replies(std::move(replies));
+    if (input.status_requested) hub.deliver_status(sink.get_status());
+  });
+}
+
+}  // namespace cuelock

@@ -1,0 +1,77 @@
+#include "daemon/voter_host.h"
+
+#include "control/staged_media.h"
+#include "daemon/http_options.h"
+#include "daemon/sync_monitor.h"
+#include "runtime/file_disk.h"
+#include "runtime/scheduling.h"
+#include "voter/voter.h"
+
+namespace cuelock {
+namespace {
+
+void submit_input(ControlInput& input, Voter& voter) {
+  for (const auto& [id, verb, player] : input.sink_commands)
+    voter.submit_sink_command(id, verb, player);
+  for (auto& [id, request, arrival] : input.attempts)
+    voter.submit_request(id, std::move(request), arrival);
+  for (const auto& action : input.levels) voter.submit_level(action);
+  for (auto& [reading, frame_start] : input.timecodes)
+    voter.submit_timecode(std::move(reading), frame_start);
+  if (input.recovery_requested) voter.force_recovery();
+}
+
+/// Tells the hub when the log changes the names that requests may use.
+class NameReporter {
+ public:
+  void report_changes(const Voter& voter, ControlHub& hub) {
+    if (const auto show = voter.get_show(); show != show_) hub.deliver_show(show_ = show);
+    const auto& switches = voter.get_media_switches();
+    const std::pair last(switches.rbegin()->first, switches.rbegin()->second.version);
+    if (std::exchange(last_media_switch_, last) == last) return;
+    for (const auto& [index, media] : switches) hub.deliver_media_version(media.version);
+  }
+
+ private:
+  std::shared_ptr<const Show> show_;
+  std::pair<LogIndex, MediaVersion> last_media_switch_;
+};
+
+}  // namespace
+
+void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop) {
+  FileDisk disk(node.data_directory, node.marker_path, loop.make_waker());
+  // Reading or fetching a long log must not starve the players of this host.
+  set_thread_priority(Priority::kNormal);
+  Voter voter(loop.get_context(), disk);
+  set_thread_priority(Priority::kVoter);
+
+  ControlHub hub(config.rig, node.id,
+                 {.on_input = loop.make_waker(),
+                  .add_staged_media = [&](NameIndex& names) { add_staged_media(config, names); }});
+  const HttpServer http(hub, make_http_options(config, node));
+  const ControlThread control_thread(hub);
+
+  SyncMonitor sync_monitor(config.get_budget_path(), disk);
+  NameReporter name_reporter;
+  auto priority = Priority::kVoter;
+  loop.run_steps(voter, [&] {
+    auto input = hub.take_input();
+    submit_input(input, voter);
+    sync_monitor.observe_disk();
+    voter.poll();
+    sync_monitor.observe_disk();
+    if (voter.has_failed()) throw std::runtime_error(disk.get_failure_message());
+    name_reporter.report_changes(voter, hub);
+    const auto next_priority = voter.is_recovering() ? Priority::kNormal : Priority::kVoter;
+    if (std::exchange(priority, next_priority) != next_priority) set_thread_priority(priority);
+    hub.deliver_replies(voter.take_replies());
+    if (const auto index = input.last_decision_index) {
+      hub.deliver_status(voter.get_status(), voter.list_decisions(*index, kMaxDecisionsPerUpdate));
+    } else if (input.status_requested) {
+      hub.deliver_status(voter.get_status());
+    }
+  });
+}
+
+}  // namespace cuelock

@@ -1,0 +1,95 @@
+#include "control/control_hub.h"
+
+#include <gtest/gtest.h>
+
+#include "control/fixtures.h"
+#include "control/test_server.h"
+
+namespace cuelock {
+namespace {
+
+class ControlHubTest : public testing::Test {
+ public:
+  void submit_requests(const std::string& console, std::size_t count,
+                       const Command& command = Cue()) {
+    for (std::size_t index = 0; index < count; ++index) {
+      hub.submit_request({std::to_string(index), console, command}, {}, [this](const Reply& reply) {
+        if (reply.reason == RefusalReason::kOverloaded) ++overloaded_count;
+      });
+    }
+  }
+
+  ControlInput take_input() {
+    run_handlers(hub);
+    return hub.take_input();
+  }
+
+  const Rig rig = make_control_rig();
+  std::size_t wake_count = 0;
+  std::size_t overloaded_count = 0;
+  ControlHub hub{rig, NodeId(0), {.on_input = [this] { ++wake_count; }}};
+};
+
+TEST_F(ControlHubTest, WakesTheProtocolThreadOncePerBatch) {
+  submit_requests("foh", 200);
+  hub.submit_level({});
+  hub.submit_mute(true, [](const Reply&) {});
+  const auto input = take_input();
+  EXPECT_EQ(input.attempts.size() + input.levels.size() + input.sink_commands.size(), 202);
+  EXPECT_EQ(wake_count, 1);
+}
+
+TEST_F(ControlHubTest, LetsAConsolePassOneThatFloods) {
+  submit_requests("flood", kMaxPendingCountPerSender + 5);
+  submit_requests("foh", 1);
+  EXPECT_EQ(overloaded_count, 0);
+  const auto attempts = take_input().attempts;
+  EXPECT_EQ(overloaded_count, 5);
+  ASSERT_EQ(attempts.size(), kSenderWindow + 1);
+  EXPECT_EQ(attempts.back().request.console, "foh");
+
+  hub.deliver_replies({{attempts.back().id, {}}, {attempts.front().id, {}}});
+  const auto admitted = take_input().attempts;
+  ASSERT_EQ(admitted.size(), 1);
+  EXPECT_EQ(admitted[0].request.request_id, std::to_string(kSenderWindow));
+}
+
+TEST_F(ControlHubTest, AdmitsAPanicAtTheLimitAndRefusesTheRequestsThatItPasses) {
+  constexpr std::size_t kConsoleCount = 5;
+  for (std::size_t index = 0; index < kConsoleCount; ++index) {
+    submit_requests(std::to_string(index), kMaxPendingReplyCount / kConsoleCount);
+  }
+  submit_requests("foh", 1);
+  EXPECT_EQ(take_input().attempts.size(), kConsoleCount * kSenderWindow);
+  EXPECT_EQ(std::exchange(overloaded_count, 0), 1);
+  submit_requests("0", 1, TransportCommand{{{TransportVerb::kPanic}}});
+  EXPECT_EQ(take_input().attempts.size(), 1);
+  EXPECT_EQ(overloaded_count, kMaxPendingReplyCount - (kConsoleCount * kSenderWindow));
+}
+
+TEST_F(ControlHubTest, AnswersAQueryOnlyWithAStatusThatWasRequestedAfterIt) {
+  int answer_count = 0;
+  const auto count_answer = [&](const auto&) { ++answer_count; };
+  hub.query_status(count_answer);
+  EXPECT_TRUE(take_input().status_requested);
+  hub.query_status(count_answer);
+  hub.query_status(count_answer);
+  hub.deliver_status({});
+  EXPECT_TRUE(take_input().status_requested);
+  EXPECT_EQ(answer_count, 1);
+  hub.deliver_status({});
+  EXPECT_FALSE(take_input().status_requested);
+  EXPECT_EQ(answer_count, 3);
+}
+
+TEST_F(ControlHubTest, StopsPollingWhenTheLastSubscriptionEnds) {
+  Subscription subscription = hub.subscribe([&](const auto&) { subscription.reset(); });
+  EXPECT_EQ(take_input().last_decision_index, LogIndex());
+  hub.deliver_status({});
+  hub.get_io_context().run();
+  EXPECT_EQ(subscription, nullptr);
+  EXPECT_FALSE(take_input().status_requested);
+}
+
+}  // namespace
+}  // namespace cuelock
