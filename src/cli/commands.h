@@ -17,6 +17,8 @@ void add_nodes_command(CLI::App& program);
 // Operation
 void add_status_command(CLI::App& program);
 void add_cue_command(CLI::App& program);
+void add_transport_commands(CLI::App& program);
+void add_sink_commands(CLI::App& program);
 void add_cancel_command(CLI::App& program);
 void add_surface_command(CLI::App& program);
 void add_media_command(CLI::App& program);

@@ -25,6 +25,8 @@ ExitStatus run_program(int argument_count, char** arguments) {
   // Operation
   add_status_command(program);
   add_cue_command(program);
+  add_transport_commands(program);
+  add_sink_commands(program);
   add_cancel_command(program);
   add_surface_command(program);
   add_media_command(program);
