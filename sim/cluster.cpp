@@ -3,6 +3,12 @@
 #include "base/invariant.h"
 
 namespace cuelock::sim {
+namespace {
+
+/// Above the id of every request.
+constexpr AttemptId kFirstSinkAttempt{UINT32_MAX};
+
+}  // namespace
 
 Cluster::Cluster(Rig rig, std::uint64_t seed)
     : rig_(std::move(rig)),
@@ -49,15 +55,38 @@ void Cluster::poll_host(Host& host) {
   for (const auto& outgoing : messages) {
     if (host.is_running()) send_message(host, outgoing);
   }
-  for (const auto& [id, reply] : replies) {
-    if (!host.is_running()) break;
-    auto& attempt = attempts_.at(id.value);
-    if (attempt.reply) throw Violation("attempt {} was answered twice", id.value);
-    attempt.reply = reply;
-    attempt.replied_at = get_time();
-    for (auto* observer : observers_) observer->observe_reply(attempt);
+  for (const auto& answer : replies) {
+    if (host.is_running()) deliver_reply(answer);
   }
   if (host.is_running() && host.has_failed()) host.kill_process();
+}
+
+void Cluster::deliver_reply(const AttemptReply& answer) {
+  const auto store_reply = [&](std::optional<Reply>& reply) {
+    if (std::exchange(reply, answer.reply))
+      throw Violation("attempt {} was answered twice", answer.attempt.value);
+  };
+  if (answer.attempt >= kFirstSinkAttempt) {
+    auto& attempt = sink_attempts_.at(answer.attempt - kFirstSinkAttempt);
+    store_reply(attempt.reply);
+    for (auto* observer : observers_) observer->observe_sink_attempt(attempt);
+    return;
+  }
+  auto& attempt = attempts_.at(answer.attempt.value);
+  store_reply(attempt.reply);
+  attempt.replied_at = get_time();
+  for (auto* observer : observers_) observer->observe_reply(attempt);
+}
+
+void Cluster::return_probe(NodeId source, const OutgoingMessage& probe) {
+  const auto& host = get_host(probe.destination);
+  if (host.is_running() || !host.has_power()) return;
+  for (const auto arrival :
+       network_.route_message(host.get_id(), source, *probe.message, get_time())) {
+    scheduler_.schedule_task(arrival - get_time(), [this, source, &host] {
+      get_host(source).enqueue_unreachable(host.get_id());
+    });
+  }
 }
 
 void Cluster::send_message(Host& sender, const OutgoingMessage& outgoing) {
@@ -67,6 +96,10 @@ void Cluster::send_message(Host& sender, const OutgoingMessage& outgoing) {
   const auto arrivals = network_.route_message(source, destination, *message,
                                                std::max(get_time(), sender.get_pause_end()));
   for (const auto arrival : arrivals) {
+    if (delivery == Delivery::kProbe) {
+      scheduler_.schedule_task(arrival - get_time(),
+                               [this, source, outgoing] { return_probe(source, outgoing); });
+    }
     get_host(destination)
         .enqueue_message(arrival, source, sender.get_incarnation(), message, delivery);
     for (const auto& duplicate : std::span(hosts_).subspan(nodes_.size())) {
@@ -87,6 +120,18 @@ const Attempt& Cluster::submit_request(NodeId voter, Request request) {
   get_host(voter).enqueue_request(id, std::move(request));
   for (auto* observer : observers_) observer->observe_request(attempt);
   return attempt;
+}
+
+const SinkAttempt& Cluster::submit_sink_command(NodeId voter, SinkCommand command) {
+  get_host(voter).enqueue_sink_command(kFirstSinkAttempt + sink_attempts_.size(), command);
+  const auto& attempt = sink_attempts_.emplace_back(SinkAttempt{voter, command, get_time()});
+  for (auto* observer : observers_) observer->observe_sink_attempt(attempt);
+  return attempt;
+}
+
+void Cluster::submit_level(NodeId voter, const Action& action) {
+  get_host(voter).enqueue_level(action);
+  for (auto* observer : observers_) observer->observe_level(action);
 }
 
 void Cluster::start_process(NodeId node) {
@@ -120,6 +165,10 @@ void Cluster::report_fault(std::string_view kind, std::string_view details) {
   for (auto* observer : observers_) observer->observe_fault(kind, details);
 }
 
+void Cluster::report_timecode(const TimecodeFrame& frame) {
+  for (auto* observer : observers_) observer->observe_timecode(frame);
+}
+
 std::optional<NodeId> Cluster::find_leader() const {
   std::optional<NodeId> leader;
   Term highest_term;
@@ -133,8 +182,12 @@ std::optional<NodeId> Cluster::find_leader() const {
   return leader;
 }
 
+ShowTime Cluster::get_show_time(GlobalTime time) const {
+  return ShowTime(time.time_since_epoch() + show_time_offset_);
+}
+
 ShowFrame Cluster::get_show_frame(GlobalTime time) const {
-  return rig_.frame_rate.get_frame_at(ShowTime(time.time_since_epoch() + show_time_offset_));
+  return rig_.frame_rate.get_frame_at(get_show_time(time));
 }
 
 GlobalTime Cluster::get_fault_end() const {

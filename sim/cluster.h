@@ -26,6 +26,8 @@ class Cluster {
 
   /// An attempt gets no reply if `voter` is stopped, or is killed before it answers.
   const Attempt& submit_request(NodeId voter, Request request);
+  const SinkAttempt& submit_sink_command(NodeId voter, SinkCommand command);
+  void submit_level(NodeId voter, const Action& action);
   /// Does nothing if the process is running.
   void start_process(NodeId node);
   /// Starts every stopped process, except on duplicate hosts.
@@ -36,6 +38,7 @@ class Cluster {
   void clear_faults();
   /// Tells the observers about an injected fault.
   void report_fault(std::string_view kind, std::string_view details);
+  void report_timecode(const TimecodeFrame& frame);
 
   [[nodiscard]] const Rig& get_rig() const { return rig_; }
   [[nodiscard]] const NodeList& get_nodes() const { return nodes_; }
@@ -49,7 +52,8 @@ class Cluster {
 
   /// The running voter that leads the highest term, if any.
   [[nodiscard]] std::optional<NodeId> find_leader() const;
-  /// The frame of the sink's clock at `time`, extrapolated from the last closed tick.
+  /// The sink's clock at `time`, extrapolated from the last closed tick.
+  [[nodiscard]] ShowTime get_show_time(GlobalTime time) const;
   [[nodiscard]] ShowFrame get_show_frame(GlobalTime time) const;
   /// The end of the last fault of any kind. In the future while one is active.
   [[nodiscard]] GlobalTime get_fault_end() const;
@@ -57,6 +61,9 @@ class Cluster {
  private:
   void poll_host(Host& host);
   void send_message(Host& sender, const OutgoingMessage& outgoing);
+  /// Models the ICMP error for a probe that arrives at a closed port.
+  void return_probe(NodeId source, const OutgoingMessage& probe);
+  void deliver_reply(const AttemptReply& answer);
 
   Rig rig_;
   NodeList nodes_;
@@ -68,6 +75,7 @@ class Cluster {
   std::vector<std::unique_ptr<Host>> hosts_;
   std::vector<Observer*> observers_;
   std::deque<Attempt> attempts_;  ///< Indexed by AttemptId.
+  std::deque<SinkAttempt> sink_attempts_;
   /// Show time minus global time at the last closed tick.
   Duration show_time_offset_{};
 };

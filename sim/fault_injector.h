@@ -66,6 +66,7 @@ class FaultInjector {
   void drop_messages(NodeId node, Duration duration);
   void drop_message_type(NodeId node, Duration duration);
   void reorder_messages(NodeId node, Duration duration);
+  void forge_unreachable(NodeId node, Duration duration);
   void cut_group(const NodeList& group, Duration duration);
   void degrade_links(NodeId node, const LinkFault& fault, Duration duration);
 

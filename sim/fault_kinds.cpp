@@ -30,6 +30,7 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
       {"drop_messages", kAnyNode, &FaultInjector::drop_messages},
       {"drop_message_type", kAnyNode, &FaultInjector::drop_message_type},
       {"reorder_messages", kAnyNode, &FaultInjector::reorder_messages},
+      {"forge_unreachable", kVoter, &FaultInjector::forge_unreachable},
       {"delay_media", kPlayer, &FaultInjector::delay_media},
       {"delay_disks", kVoterOrSink, &FaultInjector::delay_disks},
       {"fail_disk", kVoterOrSink, &FaultInjector::fail_disk},
@@ -149,6 +150,15 @@ void FaultInjector::reorder_messages(NodeId node, Duration duration) {
                  .delay_percent = random_.draw_integer(0, 100),
                  .max_delay = random_.draw_log_uniform_duration(1ms, 2s)},
                 2 * duration);
+}
+
+/// No timing check is suspended, because false reports about a running process must be harmless.
+void FaultInjector::forge_unreachable(NodeId node, Duration duration) {
+  for (auto count = random_.draw_integer(1, 200); count > 0; --count) {
+    schedule_step(random_.draw_duration(0s, duration), [this, node] {
+      cluster_.get_host(random_.draw_element(cluster_.get_voters())).enqueue_unreachable(node);
+    });
+  }
 }
 
 /// Affects the links of `node`, or every link.

@@ -6,16 +6,12 @@ namespace cuelock::sim {
 namespace {
 
 Evidence collect_evidence(const Cluster& cluster) {
-  const auto get_log = [&](NodeId node) {
-    return cluster.get_host(node).get_disk().get_synced_log().log;
-  };
   Evidence evidence{
       .rig = cluster.get_rig(),
-      .logs = {.sink = get_log(cluster.get_rig().get_sink())},
+      .logs = collect_logs(cluster),
       .get_media_digest =
           [](MediaPosition position) { return hash_bytes(get_media_bytes(position)); },
       .history = {.complete = true}};
-  for (const auto voter : cluster.get_voters()) evidence.logs.voters.push_back(get_log(voter));
   for (const auto& attempt : cluster.get_attempts()) {
     const LocalTime sent_at(attempt.sent_at.time_since_epoch());
     const LocalTime replied_at(attempt.replied_at.time_since_epoch());
@@ -27,6 +23,15 @@ Evidence collect_evidence(const Cluster& cluster) {
 
 }  // namespace
 
+ClusterLogs collect_logs(const Cluster& cluster) {
+  const auto get_log = [&](NodeId node) {
+    return cluster.get_host(node).get_disk().get_synced_log().log;
+  };
+  ClusterLogs logs{.sink = get_log(cluster.get_rig().get_sink())};
+  for (const auto voter : cluster.get_voters()) logs.voters.push_back(get_log(voter));
+  return logs;
+}
+
 HistoryChecker::HistoryChecker(const Cluster& finished_cluster)
     : verifier_(collect_evidence(finished_cluster)) {}
 
@@ -36,8 +41,7 @@ void HistoryChecker::observe_sink_start(bool has_marker) {
 
 VerificationReport HistoryChecker::finish_report() {
   auto report = verifier_.finish_report();
-  // The verifier cannot know whether the standby was connected. TimingChecker does, and then
-  // permits no blank tick at all.
+  // The verifier cannot know whether the standby was connected. TakeoverChecker does.
   report.violations.erase(Check::kSlowTakeover);
   if (report.violations.empty()) return report;
   const auto& [check, violations] = *report.violations.begin();

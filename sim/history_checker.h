@@ -7,6 +7,9 @@
 
 namespace cuelock::sim {
 
+/// The synced logs.
+[[nodiscard]] ClusterLogs collect_logs(const Cluster& cluster);
+
 /// Checks P1 to P6 on every tick with the verifier behind `cuelock verify`. That needs the final
 /// logs first, so the ticks come from a TickBuffer or from a second run of the same seed.
 class HistoryChecker final : public Observer {

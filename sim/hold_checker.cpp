@@ -1,9 +1,11 @@
 #include "sim/hold_checker.h"
 
+#include "wire/operation_codec.h"
+
 namespace cuelock::sim {
 
 HoldChecker::HoldChecker(Cluster& cluster)
-    : rig_(cluster.get_rig()), held_indexes_(rig_.surfaces.size()) {
+    : cluster_(cluster), rig_(cluster.get_rig()), held_indexes_(rig_.surfaces.size()) {
   cluster.add_observer(*this);
 }
 
@@ -20,7 +22,7 @@ void HoldChecker::observe_message(NodeId sender, NodeId /*destination*/, const M
 void HoldChecker::observe_reply(const Attempt& attempt) {
   const auto& reply = *attempt.reply;
   if (reply.status == ReplyStatus::kRefused || reply.log_index == LogIndex()) return;
-  auto required_surfaces = get_addressed_surfaces(attempt.request);
+  auto required_surfaces = find_addressed_surfaces(attempt);
   for (const auto surface : reply.skipped_surfaces) required_surfaces.erase(surface);
   const auto release = releases_.lower_bound(reply.log_index);
   for (const auto surface : required_surfaces.to_vector()) {
@@ -28,6 +30,19 @@ void HoldChecker::observe_reply(const Attempt& attempt) {
     throw Violation("P1: cue {} was decided without a release after a hold by {}",
                     attempt.request.request_id, rig_.surfaces[surface.value].name);
   }
+}
+
+SurfaceSet HoldChecker::find_addressed_surfaces(const Attempt& attempt) const {
+  if (!std::holds_alternative<TransportCommand>(attempt.request.command))
+    return get_addressed_surfaces(attempt.request);
+  const auto get_log = [&](NodeId voter) -> const Log& {
+    return cluster_.get_host(voter).get_disk().get_synced_log().log;
+  };
+  const NodeId voter = std::ranges::max(cluster_.get_voters(), {}, [&](NodeId candidate) {
+    return get_log(candidate).get_last_position();
+  });
+  const auto operation = decode_entry(get_log(voter).get_entry(attempt.reply->log_index));
+  return std::get<StampedRequest>(operation).get_addressed_surfaces();
 }
 
 }  // namespace cuelock::sim

@@ -21,6 +21,10 @@ class HoldChecker final : public Observer {
   /// By surface: the highest index that any of its players has reported as held.
   using HeldIndexes = std::vector<LogIndex>;
 
+  /// Those of a transport command are in its log entry.
+  [[nodiscard]] SurfaceSet find_addressed_surfaces(const Attempt& attempt) const;
+
+  const Cluster& cluster_;
   const Rig& rig_;
   HeldIndexes held_indexes_;
   /// By release index: `held_indexes_` when the sink first announced that release.

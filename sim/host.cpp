@@ -48,6 +48,7 @@ void Host::start_process() {
   process_ =
       std::make_unique<Process>(NodeContext{rig_, id_, incarnation, clock_.to_local_time(now)});
   pause_end_ = now;
+  has_power_ = true;
   discard_arrived_messages();
   create_node();
   request_poll(now);
@@ -69,7 +70,8 @@ void Host::create_node() {
       break;
     }
     case Role::kPlayer:
-      process_->node = std::make_unique<Player>(context, media_, media_);
+      process_->node = std::make_unique<Player>(
+          context, media_, media_, random_.draw_integer(0, 3) * rig_.get_render_window() / 6);
       break;
   }
 }
@@ -89,6 +91,7 @@ void Host::pause_process(Duration duration) {
 
 void Host::cut_power() {
   kill_process();
+  has_power_ = false;
   disk_.handle_power_loss();
   clock_.offset = random_.draw_duration(0s, kMaxClockOffset);
 }
@@ -106,8 +109,33 @@ void Host::enqueue_message(GlobalTime arrival, NodeId sender, Incarnation sender
 }
 
 void Host::enqueue_request(AttemptId attempt, Request request) {
+  enqueue_input([this, attempt, queued = std::move(request)](LocalTime arrival) mutable {
+    process_->voter->submit_request(attempt, std::move(queued), arrival);
+  });
+}
+
+void Host::enqueue_sink_command(AttemptId attempt, SinkCommand command) {
+  enqueue_input([=, this](LocalTime /*arrival*/) {
+    process_->voter->submit_sink_command(attempt, command.verb, command.player);
+  });
+}
+
+void Host::enqueue_level(const Action& action) {
+  enqueue_input([=, this](LocalTime /*arrival*/) { process_->voter->submit_level(action); });
+}
+
+void Host::enqueue_timecode(const TimecodeReading& reading) {
+  enqueue_input(
+      [=, this](LocalTime arrival) { process_->voter->submit_timecode(reading, arrival); });
+}
+
+void Host::enqueue_unreachable(NodeId node) {
+  enqueue_input([=, this](LocalTime /*arrival*/) { process_->node->observe_unreachable(node); });
+}
+
+void Host::enqueue_input(Input input) {
   if (!is_running()) return;
-  process_->requests.push_back({scheduler_.get_time(), attempt, std::move(request)});
+  process_->inputs.emplace_back(scheduler_.get_time(), std::move(input));
   request_poll(scheduler_.get_time());
 }
 
@@ -124,7 +152,7 @@ void Host::request_poll(GlobalTime time) {
 }
 
 void Host::deliver_inputs() {
-  auto& [context, node, voter, sink, requests] = *process_;
+  auto& [context, node, voter, sink, inputs] = *process_;
   // The daemon reads its two sockets in alternating batches, so each is FIFO only by itself.
   const auto urgent = std::ranges::stable_partition(
       messages_.begin(), find_first_in_flight(),
@@ -141,10 +169,8 @@ void Host::deliver_inputs() {
     }
   }
   discard_arrived_messages();
-  for (auto& [arrival, attempt, request] : requests) {
-    voter->submit_request(attempt, std::move(request), clock_.to_local_time(arrival));
-  }
-  requests.clear();
+  for (const auto& [arrival, deliver_input] : inputs) deliver_input(clock_.to_local_time(arrival));
+  inputs.clear();
 }
 
 std::vector<Host::QueuedMessage>::iterator Host::find_first_in_flight() {
@@ -156,7 +182,7 @@ void Host::discard_arrived_messages() {
 }
 
 const PollOutput& Host::poll_process() {
-  auto& [context, node, voter, sink, requests] = *process_;
+  auto& [context, node, voter, sink, inputs] = *process_;
   output_.ticks.clear();
   output_.events.clear();
   output_.messages.clear();

@@ -56,6 +56,10 @@ class Host final : private TickRecorder {
   void enqueue_message(GlobalTime arrival, NodeId sender, Incarnation sender_incarnation,
                        std::shared_ptr<const Message> message, Delivery delivery);
   void enqueue_request(AttemptId attempt, Request request);
+  void enqueue_sink_command(AttemptId attempt, SinkCommand command);
+  void enqueue_level(const Action& action);
+  void enqueue_timecode(const TimecodeReading& reading);
+  void enqueue_unreachable(NodeId node);
   /// Like `cuelock recover`. Requires a running voter.
   void force_recovery();
 
@@ -67,6 +71,8 @@ class Host final : private TickRecorder {
 
   [[nodiscard]] NodeId get_id() const { return id_; }
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
+  [[nodiscard]] std::int64_t get_drift_ppm() const { return clock_.drift_ppm; }
+  [[nodiscard]] bool has_power() const { return has_power_; }
   /// These require a running process, and `get_status` a voter or the sink.
   [[nodiscard]] Incarnation get_incarnation() const { return process_->context.incarnation; }
   [[nodiscard]] ClusterStatus get_status() const;
@@ -89,11 +95,8 @@ class Host final : private TickRecorder {
     Delivery delivery;
   };
 
-  struct QueuedRequest {
-    GlobalTime arrival;
-    AttemptId attempt;
-    Request request;
-  };
+  /// Gets the time of its arrival.
+  using Input = std::function<void(LocalTime)>;
 
   struct Process {
     NodeContext context;
@@ -101,13 +104,15 @@ class Host final : private TickRecorder {
     /// Aliases of `node`, by role.
     Voter* voter = nullptr;
     Sink* sink = nullptr;
-    std::vector<QueuedRequest> requests;
+    /// Every input but the messages.
+    std::vector<std::pair<GlobalTime, Input>> inputs;
   };
 
   void record_tick(ClosedTick tick) override { output_.ticks.push_back(std::move(tick)); }
   [[nodiscard]] bool is_failing() const override { return disk_.is_failing(); }
 
   void create_node();
+  void enqueue_input(Input input);
   void deliver_inputs();
   [[nodiscard]] std::vector<QueuedMessage>::iterator find_first_in_flight();
   void discard_arrived_messages();
@@ -119,6 +124,7 @@ class Host final : private TickRecorder {
   NodeId id_;
   GlobalTime poll_time_ = kNever;
   GlobalTime pause_end_;
+  bool has_power_ = false;
   /// The delay between the next input or deadline and the poll that it causes.
   Duration wake_latency_{};
   HostClock clock_;

@@ -73,13 +73,16 @@ void print_summary(const Summary& summary, const Options& options) {
   const auto& coverage = summary.coverage;
   fmt::print("Faults injected:\n");
   for (const auto& [name, count] : coverage.fault_counts) fmt::print("{:>12}  {}\n", count, name);
+  fmt::print("Transport operations executed:\n");
+  for (const auto& [name, count] : coverage.verb_counts) fmt::print("{:>12}  {}\n", count, name);
   fmt::print("Rare branches reached:\n");
   for (const auto& [name, count] : coverage.event_counts) fmt::print("{:>12}  {}\n", count, name);
   for (const auto& name : options.known_events) {
     if (!coverage.event_counts.contains(name)) fmt::print("{:>12}  {}\n", "never", name);
   }
-  fmt::print("{} ticks, {} messages, {} requests, {} acknowledgements\n", coverage.tick_count,
-             coverage.message_count, coverage.request_count, coverage.acknowledgement_count);
+  fmt::print("{} ticks, {} messages, {} requests, {} acknowledgements, {} timecode triggers\n",
+             coverage.tick_count, coverage.message_count, coverage.request_count,
+             coverage.acknowledgement_count, coverage.trigger_count);
   for (const auto& [seed, message] : summary.failures) {
     fmt::print("FAILED seed {}: {}\n", seed, message);
   }

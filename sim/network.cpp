@@ -61,10 +61,17 @@ Network::ArrivalTimes Network::route_message(NodeId source, NodeId destination,
 
   std::erase_if(link.faults,
                 [&](const auto& active) { return active.end <= scheduler_.get_time(); });
+  std::int64_t loss_percent = 0;
+  for (const auto& active : link.faults) loss_percent += active.fault.loss_percent;
+  const auto timely_arrival = arrival;
   std::optional<Duration> duplicate_delay;
   for (const auto& [fault, start, end] : link.faults) {
     if (fault.filter && !fault.filter(message)) continue;
-    if (random_.draw_chance(fault.loss_percent)) return {};
+    if (random_.draw_chance(fault.loss_percent)) {
+      if (loss_percent > kTolerableLossPercent)
+        link.disruption_end = std::max(link.disruption_end, timely_arrival);
+      return {};
+    }
     if (fault.clogged) arrival = std::max(arrival, end + latency);
     const auto delay = random_.draw_log_uniform_duration(kMinFaultDelay, fault.max_delay);
     if (random_.draw_chance(fault.duplicate_percent)) {
@@ -73,6 +80,7 @@ Network::ArrivalTimes Network::route_message(NodeId source, NodeId destination,
       arrival += delay;
     }
   }
+  if (arrival > timely_arrival) link.disruption_end = std::max(link.disruption_end, arrival);
   if (duplicate_delay) return {arrival, arrival + *duplicate_delay};
   return {arrival};
 }
@@ -88,6 +96,11 @@ bool Network::is_down_since(NodeId source, NodeId destination, GlobalTime start)
 GlobalTime Network::get_fault_end(NodeId left, NodeId right) const {
   return std::max(links_[left.value][right.value].fault_end,
                   links_[right.value][left.value].fault_end);
+}
+
+GlobalTime Network::get_disruption_end(NodeId left, NodeId right) const {
+  return std::max(links_[left.value][right.value].disruption_end,
+                  links_[right.value][left.value].disruption_end);
 }
 
 }  // namespace cuelock::sim

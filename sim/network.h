@@ -29,6 +29,9 @@ struct LinkFault {
   MessagePredicate filter;
 };
 
+/// Three blank ticks in a row need 12 lost records or requests; at this rate the odds are 1 in 3e9.
+inline constexpr std::int64_t kTolerableLossPercent = 10;
+
 inline const LinkFault kLinkDown{.loss_percent = 100};
 
 /// Decides whether and when each message arrives. Faults may overlap, and end by themselves.
@@ -52,8 +55,12 @@ class Network {
 
   /// True if the link has dropped every message from `start` until now.
   [[nodiscard]] bool is_down_since(NodeId source, NodeId destination, GlobalTime start) const;
-  /// The end of the last fault between two nodes, or on any link. It may be in the future.
+  /// The end of the last fault between two nodes. It may be in the future.
   [[nodiscard]] GlobalTime get_fault_end(NodeId left, NodeId right) const;
+  /// When a message between two nodes was last really dropped or, if delayed, arrived. It ignores
+  /// drops on a link that loses at most kTolerableLossPercent.
+  [[nodiscard]] GlobalTime get_disruption_end(NodeId left, NodeId right) const;
+  /// The end of the last fault on any link.
   [[nodiscard]] GlobalTime get_fault_end() const { return fault_end_; }
 
  private:
@@ -66,6 +73,7 @@ class Network {
   struct Link {
     std::vector<ActiveFault> faults;
     GlobalTime fault_end;
+    GlobalTime disruption_end;
     /// A link without a fault delivers in FIFO order.
     GlobalTime last_arrival;
   };

@@ -21,6 +21,24 @@ struct Attempt {
   GlobalTime replied_at;
 };
 
+/// One submission of a command for the sink to one voter.
+struct SinkAttempt {
+  NodeId voter;
+  SinkCommand command;
+  GlobalTime sent_at;
+  std::optional<Reply> reply;
+};
+
+/// A frame of rolling timecode, at its true start.
+struct TimecodeFrame {
+  std::string source;
+  Timecode timecode;
+  /// It is the first frame after a start or a jump.
+  bool after_jump = false;
+  /// The end of the last start, jump or step.
+  GlobalTime steady_since;
+};
+
 /// Sees every effect of every node at the moment it happens. An observer may kill or pause the node
 /// that it is told about; the remaining effects of that poll are then lost or delayed.
 class Observer {
@@ -38,6 +56,10 @@ class Observer {
                                const Message& /*message*/, std::optional<GlobalTime> /*arrival*/) {}
   virtual void observe_request(const Attempt& /*attempt*/) {}
   virtual void observe_reply(const Attempt& /*attempt*/) {}
+  /// Called at the submission, and again with the reply.
+  virtual void observe_sink_attempt(const SinkAttempt& /*attempt*/) {}
+  virtual void observe_level(const Action& /*action*/) {}
+  virtual void observe_timecode(const TimecodeFrame& /*frame*/) {}
   virtual void observe_tick(const ClosedTick& /*tick*/) {}
 };
 

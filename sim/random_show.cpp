@@ -13,6 +13,8 @@ namespace {
 constexpr std::array<FrameRate, 8> kFrameRates{
     {{24, 1}, {50, 1}, {60000, 1001}, {60000, 1001}, {60, 1}, {60, 1}, {120, 1}, {120, 1}}};
 constexpr Duration kMinLead = 50ms;
+/// With a lead of 2 frames at 60 fps, it leaves 7.7 ms for the cue path.
+constexpr Duration kShortRenderWindow = 6ms;
 
 struct ShowPlan {
   Rig rig;
@@ -32,6 +34,10 @@ Rig draw_rig(Random& random) {
   rig.frame_rate = random.draw_element(kFrameRates);
   rig.lead_frames = std::max(rig.lead_frames, rig.frame_rate.count_frames(kMinLead));
   if (random.draw_chance(20)) rig.lead_frames += random.draw_integer(1, 10);
+  if (rig.frame_rate.count_frames(1s) <= 60 && random.draw_chance(25)) {
+    rig.lead_frames = 2;
+    rig.render_window = kShortRenderWindow;
+  }
   return rig;
 }
 
@@ -43,7 +49,9 @@ ShowPlan draw_plan(std::uint64_t seed) {
           .duration = (kMinTickCount * rig.frame_rate.get_period()) - kRecoveryTimeout,
           .workload = {.cue_count = random.draw_integer(kMinCueCount, 150),
                        .burst_count = random.draw_integer(0, 2),
-                       .burst_size = random.draw_chance(10) ? 200 : random.draw_integer(2, 40)},
+                       .burst_size = random.draw_chance(10) ? 200 : random.draw_integer(2, 40),
+                       .transport_count = random.draw_chance(25) ? 0 : random.draw_integer(1, 80),
+                       .timecode_source_count = random.draw_element(std::array{0, 0, 1, 1, 2})},
           .faults = {.enabled_percent = random.draw_element(std::array{10, 20, 40, 100}),
                      .triggered_percent = random.draw_element(std::array{0, 30, 90}),
                      .mean_interval = random.draw_log_uniform_duration(60ms, 3s),
@@ -108,7 +116,9 @@ Result<Coverage> run_arena_show(std::uint64_t seed, Duration duration, std::ostr
                    .duration = duration,
                    .workload = {.cue_count = 2500 * duration / 3h,
                                 .burst_count = std::max<std::int64_t>(duration / 10min, 1),
-                                .burst_size = 200},
+                                .burst_size = 200,
+                                .transport_count = 1 + (2500 * duration / 3h),
+                                .timecode_source_count = 2},
                    .faults = {.triggered_percent = 30, .mean_interval = 1min, .max_duration = 20s},
                    .buffers_ticks = false},
                   trace);

@@ -2,6 +2,11 @@
 
 #include <set>
 
+#include "sim/duplicate_checks.h"
+#include "sim/history_checker.h"
+#include "sim/resolution_checker.h"
+#include "verify/log_checks.h"
+
 namespace cuelock::sim {
 namespace {
 
@@ -14,6 +19,8 @@ Coverage& Coverage::operator+=(const Coverage& other) {
   message_count += other.message_count;
   request_count += other.request_count;
   acknowledgement_count += other.acknowledgement_count;
+  trigger_count += other.trigger_count;
+  for (const auto& [name, count] : other.verb_counts) verb_counts[name] += count;
   for (const auto& [name, count] : other.fault_counts) fault_counts[name] += count;
   for (const auto& [name, count] : other.event_counts) event_counts[name] += count;
   return *this;
@@ -63,6 +70,26 @@ void Simulation::heal_and_check_progress() {
   }
   complete_requests(cues);
   cluster_.advance_time((rig.lead_frames + 2) * rig.frame_rate.get_period());
+  check_show_control();
+}
+
+void Simulation::check_show_control() {
+  const ClusterLogs logs = collect_logs(cluster_);
+  VerificationReport report;
+  verify::LogInterpreter interpreter(verify::select_authoritative_log(logs), report);
+  for (const auto* logged :
+       interpreter.release_entries(verify::find_stored_release(logs)).requests) {
+    for (const auto& operation : logged->get_operations())
+      ++coverage_.verb_counts[get_verb_name(operation.verb)];
+  }
+  ResolutionChecker resolutions(cluster_.get_rig(), interpreter);
+  resolutions.check_log();
+  for (const auto voter : cluster_.get_voters()) {
+    resolutions.check_status(cluster_.get_host(voter).get_status().show.value());
+  }
+  check_duplicate_gos(interpreter, resolutions.get_shows(), cluster_.get_rig().frame_rate);
+  fader_checker_.check_log(interpreter);
+  coverage_.trigger_count = timecode_checker_.check_log(interpreter, resolutions.get_shows());
 }
 
 void Simulation::complete_requests(const std::vector<Request>& requests) {

@@ -6,7 +6,11 @@
 #include "sim/cluster.h"
 #include "sim/consensus_checker.h"
 #include "sim/durability_checker.h"
+#include "sim/fader_checker.h"
 #include "sim/hold_checker.h"
+#include "sim/mute_checker.h"
+#include "sim/takeover_checker.h"
+#include "sim/timecode_checker.h"
 #include "sim/timing_checker.h"
 #include "sim/triggers.h"
 
@@ -18,6 +22,10 @@ struct Coverage {
   std::int64_t message_count = 0;
   std::int64_t request_count = 0;
   std::int64_t acknowledgement_count = 0;
+  /// The triggers of steady timecode whose frames were checked.
+  std::int64_t trigger_count = 0;
+  /// The transport operations that ran, by verb.
+  std::map<std::string_view, std::int64_t> verb_counts;
   std::map<std::string_view, std::int64_t> fault_counts;
   std::map<std::string_view, std::int64_t> event_counts;
 
@@ -52,6 +60,8 @@ class Simulation final : private Observer {
   void observe_reply(const Attempt& attempt) override;
   void observe_tick(const ClosedTick& tick) override;
 
+  /// Compares the final log with the shows, the consoles, the faders and the timecode.
+  void check_show_control();
   /// Sends `requests` to the voters in turn, and waits for the replies.
   void complete_requests(const std::vector<Request>& requests);
 
@@ -60,6 +70,10 @@ class Simulation final : private Observer {
   DurabilityChecker durability_checker_{cluster_};
   HoldChecker hold_checker_{cluster_};
   TimingChecker timing_checker_{cluster_};
+  TakeoverChecker takeover_checker_{cluster_};
+  MuteChecker mute_checker_{cluster_};
+  FaderChecker fader_checker_{cluster_};
+  TimecodeChecker timecode_checker_{cluster_};
   /// Follows the checkers, so that they see a message before a trigger kills its sender.
   Triggers triggers_{cluster_};
   Coverage coverage_;

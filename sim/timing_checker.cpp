@@ -65,7 +65,7 @@ bool TimingChecker::is_steady_source(NodeId source, NodeId node) const {
                    cluster_.get_host(node).get_process_fault_end(),
                    cluster_.get_network().get_fault_end(source, node),
                    behind_times_[source.value]}) +
-             kRecoveryTimeout <=
+             kCatchUpTimeout <=
          cluster_.get_time();
 }
 
@@ -80,7 +80,7 @@ void TimingChecker::check_backfill(const ClosedTick& tick) {
     if (judged.verdict <= Verdict::kStandby) std::erase(behind, judged.player);
   }
   for (const auto voter : cluster_.get_voters()) {
-    if (!cluster_.get_host(voter).get_disk().get_synced_log().log.contains(sink_snapshot_position_))
+    if (!cluster_.get_host(voter).get_disk().get_synced_log().log.contains(restored_release_))
       behind.push_back(voter);
   }
   for (const auto node : behind) behind_times_[node.value] = cluster_.get_time();
@@ -90,12 +90,17 @@ void TimingChecker::check_backfill(const ClosedTick& tick) {
 
 void TimingChecker::observe_event(NodeId node, std::string_view name) {
   if (node != rig_.get_sink()) return;
-  if (name == "snapshot_installed") sink_lacks_prefix_ = true;
+  if (name == "backfill_started") {
+    sink_lacks_prefix_ = true;
+    const auto [term, index, tick] =
+        cluster_.get_host(node).get_disk().read_marker().value_or(Marker());
+    restored_release_ = {Term(term), LogIndex(index)};
+  }
   if (name == "log_backfilled") sink_lacks_prefix_ = false;
 }
 
 void TimingChecker::observe_sink_start(bool has_marker) {
-  sink_snapshot_position_ = {};
+  restored_release_ = {};
   sink_lacks_prefix_ = false;
   if (!has_marker) return;
   const auto start = cluster_.get_time();
@@ -114,18 +119,12 @@ void TimingChecker::observe_sink_start(bool has_marker) {
 }
 
 void TimingChecker::observe_message(NodeId sender, NodeId destination, const Message& message,
-                                    std::optional<GlobalTime> arrival) {
+                                    std::optional<GlobalTime> /*arrival*/) {
   if (const auto* fetch = std::get_if<FetchRequest>(&message);
       fetch != nullptr && sink_lacks_prefix_ && destination == rig_.get_sink() &&
-      rig_.get_role(sender) == Role::kPlayer &&
-      fetch->positions.front() < sink_snapshot_position_ && !can_fetch_from_voter(sender) &&
-      !is_steady_source(rig_.get_partner(sender), sender)) {
+      rig_.get_role(sender) == Role::kPlayer && fetch->positions.front() < restored_release_ &&
+      !can_fetch_from_voter(sender) && !is_steady_source(rig_.get_partner(sender), sender)) {
     unserved_times_[sender.value] = cluster_.get_time();
-  }
-  if (const auto* snapshot = std::get_if<Snapshot>(&message);
-      snapshot != nullptr && destination == rig_.get_sink() && arrival &&
-      last_tick_time_ < cluster_.get_host(destination).get_pause_end()) {
-    sink_snapshot_position_ = std::max(sink_snapshot_position_, snapshot->position);
   }
   const auto* request = std::get_if<AppendRequest>(&message);
   if (request == nullptr || request->term < leader_term_) return;
@@ -175,14 +174,19 @@ void TimingChecker::observe_reply(const Attempt& attempt) {
                     attempt.request.request_id, static_cast<int>(reply.reason));
   }
   if (first_attempts_.at(attempt.request.request_id) == attempt.id &&
-      std::holds_alternative<Cue>(attempt.request.command)) {
+      (std::holds_alternative<Cue>(attempt.request.command) ||
+       std::holds_alternative<TransportCommand>(attempt.request.command))) {
     check_cue_deadline(attempt);
   }
 }
 
 void TimingChecker::check_cue_deadline(const Attempt& attempt) const {
   const auto& reply = *attempt.reply;
-  if (reply.reason == RefusalReason::kUnknownAsset) return;  // The verifier checks this refusal.
+  using enum RefusalReason;
+  // These refusals are checked against the final log.
+  if (std::ranges::count(std::array{kUnknownAsset, kUnknownCue, kEndOfList, kDuplicateGo},
+                         reply.reason) > 0)
+    return;
   const auto due_frame =
       std::max(reply.requested_frame,
                cluster_.get_show_frame(attempt.sent_at + kTransitAllowance) + rig_.lead_frames);

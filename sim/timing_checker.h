@@ -37,7 +37,7 @@ class TimingChecker final : public Observer {
   void check_cue_deadline(const Attempt& attempt) const;
   /// The end of the last fault of `player`, its media or its link to the sink.
   [[nodiscard]] GlobalTime get_player_fault_end(NodeId player) const;
-  /// Whether `source` has been running and connected to `node` for kRecoveryTimeout.
+  /// Whether `source` has been running and connected to `node` for kCatchUpTimeout.
   [[nodiscard]] bool is_steady_source(NodeId source, NodeId node) const;
   /// Whether such a voter has stored the entries that the sink lacks.
   [[nodiscard]] bool can_fetch_from_voter(NodeId node) const;
@@ -48,9 +48,9 @@ class TimingChecker final : public Observer {
   const Rig& rig_;
   GlobalTime last_tick_time_;
   GlobalTime last_presentation_time_;
-  /// The highest snapshot that reached the sink before it presented, and whether its log starts at
-  /// one.
-  LogPosition sink_snapshot_position_;
+  /// The release that the sink restored from a player, and whether it still lacks the other
+  /// surfaces' part of the log up to there.
+  LogPosition restored_release_;
   bool sink_lacks_prefix_ = false;
   /// The last tick at which each voter lacked that position, or each player a good record.
   std::vector<GlobalTime> behind_times_ = std::vector<GlobalTime>(rig_.get_node_count());

@@ -25,6 +25,11 @@ std::string_view get_standing_name(Standing standing) {
   return std::array{"empty", "unverified", "admitted"}.at(static_cast<std::size_t>(standing));
 }
 
+std::string_view get_status_name(const Reply& reply) {
+  return std::array{"unconfirmed", "acknowledged", "refused"}.at(
+      static_cast<std::size_t>(reply.status));
+}
+
 std::string format_message(const VoteRequest& request) {
   return fmt::format("VoteRequest term={} last={} pre_vote={}", format_term(request.term),
                      format_position(request.last_position), request.pre_vote);
@@ -79,16 +84,32 @@ std::string format_message(const SinkStatus& status) {
                      format_term(status.term), status.presenting);
 }
 
-std::string format_message(const auto& /*message*/) {
-  return "other";
+std::string format_message(const OutputReport& report) {
+  return fmt::format("OutputReport outputs={}", report.outputs.size());
 }
-std::string format_command(const auto& /*command*/) {
-  return "other";
+
+std::string format_message(const SinkCommand& command) {
+  constexpr std::array kVerbNames{"mute", "restore", "take_over", "drain", "undrain"};
+  return fmt::format("SinkCommand {} player={} sequence={}",
+                     kVerbNames.at(static_cast<std::size_t>(command.verb)), command.player.value,
+                     command.sequence);
 }
+
+std::string format_message(const SinkCommandReply& reply) {
+  return fmt::format("SinkCommandReply sequence={} executed={}", reply.sequence, reply.executed);
+}
+
+std::string format_message(const TimecodeReport& report) {
+  const auto& [source, rank, timecode, rolling] = report.reading;
+  return fmt::format("TimecodeReport {} rank={} {} rolling={}", source, rank,
+                     format_timecode(timecode), rolling);
+}
+
 std::string format_message(const FeedUpdate& update) {
-  return fmt::format("FeedUpdate previous={} entries={} target={} release={}",
+  return fmt::format("FeedUpdate previous={} entries={} projected_bytes={} target={} release={}",
                      format_position(update.slice.previous), update.slice.entries.size(),
-                     format_position(update.target), format_position(update.release));
+                     update.projection.size(), format_position(update.target),
+                     format_position(update.release));
 }
 
 std::string format_message(const FetchRequest& request) {
@@ -142,6 +163,19 @@ std::string format_command(const Cue& cue) {
   return fmt::format("cue actions={}", cue.actions.size());
 }
 
+std::string format_command(const TransportCommand& command) {
+  std::string text = "transport";
+  for (const auto& operation : command.operations) {
+    text += fmt::format(" {}:{}:{}", get_verb_name(operation.verb), operation.list,
+                        operation.cue_number);
+  }
+  return text;
+}
+
+std::string format_command(const ShowPart& part) {
+  return fmt::format("show part={} is_last={}", part.part_index, part.is_last);
+}
+
 std::string format_command(const Cancel& cancel) {
   return "cancel " + cancel.target_request_id;
 }
@@ -179,8 +213,8 @@ void Tracer::observe_message(NodeId sender, NodeId destination, const Message& m
 void Tracer::observe_request(const Attempt& attempt) {
   const auto& request = attempt.request;
   write_line(fmt::format(
-      "request {} to {} {} surfaces={} at_frame={} delay_frames={} max_delay_frames={}",
-      request.request_id, get_name(attempt.voter),
+      "request {} from {} to {} {} surfaces={} at_frame={} delay_frames={} max_delay_frames={}",
+      request.request_id, request.console, get_name(attempt.voter),
       std::visit([](const auto& command) { return format_command(command); }, request.command),
       format_surfaces(get_addressed_surfaces(request)),
       request.at_frame.value_or(ShowFrame(-1)).value, request.delay_frames.value_or(-1),
@@ -188,13 +222,27 @@ void Tracer::observe_request(const Attempt& attempt) {
 }
 
 void Tracer::observe_reply(const Attempt& attempt) {
-  constexpr std::array kStatusNames{"unconfirmed", "acknowledged", "refused"};
   const auto& reply = *attempt.reply;
-  write_line(fmt::format("reply {} from {} {} reason={} index={} requested={} assigned={}",
-                         attempt.request.request_id, get_name(attempt.voter),
-                         kStatusNames.at(static_cast<std::size_t>(reply.status)),
-                         static_cast<int>(reply.reason), reply.log_index.value,
-                         reply.requested_frame.value, reply.assigned_frame.value));
+  write_line(fmt::format(
+      "reply {} from {} {} reason={} index={} requested={} assigned={}", attempt.request.request_id,
+      get_name(attempt.voter), get_status_name(reply), static_cast<int>(reply.reason),
+      reply.log_index.value, reply.requested_frame.value, reply.assigned_frame.value));
+}
+
+void Tracer::observe_sink_attempt(const SinkAttempt& attempt) {
+  write_line(fmt::format("{} {} {} {}", attempt.reply ? "reply from" : "request to",
+                         get_name(attempt.voter), format_message(attempt.command),
+                         attempt.reply ? get_status_name(*attempt.reply) : ""));
+}
+
+void Tracer::observe_level(const Action& action) {
+  write_line(fmt::format("level surfaces={} layer={} {}", format_surfaces(action.surfaces),
+                         action.layer, action.opacity));
+}
+
+void Tracer::observe_timecode(const TimecodeFrame& frame) {
+  write_line(fmt::format("timecode {} {}{}", frame.source, format_timecode(frame.timecode),
+                         frame.after_jump ? " jump" : ""));
 }
 
 void Tracer::observe_tick(const ClosedTick& tick) {

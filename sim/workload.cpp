@@ -31,12 +31,18 @@ Workload::Workload(Cluster& cluster, const WorkloadOptions& options, Duration du
   };
   schedule_tasks(options.cue_count, [this] { send_single_cue(); });
   schedule_tasks(options.burst_count, [this, size = options.burst_size] { send_burst(size); });
+  if (options.transport_count > 0) prepare_show(options, duration);
+  schedule_tasks(options.transport_count, [this] { send_show_commands(); });
 }
 
 void Workload::observe_reply(const Attempt& attempt) {
   const auto& reply = *attempt.reply;
   const auto* media = std::get_if<MediaSwitch>(&attempt.request.command);
   if (media != nullptr && reply.status == ReplyStatus::kAcknowledged) media_ = *media;
+  if (reply.status == ReplyStatus::kAcknowledged) {
+    if (const auto next = next_show_parts_.extract(attempt.request.request_id))
+      schedule_request(0s, next.mapped());
+  }
   const bool undecided = reply.status == ReplyStatus::kUnconfirmed || !is_final(reply.reason);
   if (random_.draw_chance(undecided ? 60 : 5)) {
     schedule_request(draw_follow_up_delay(), attempt.request);
@@ -84,9 +90,13 @@ void Workload::send_media_switch() {
   }
 }
 
-void Workload::schedule_request(Duration delay, Request request) {
+void Workload::schedule_task(Duration delay, Scheduler::Task task) {
   if (cluster_.get_time() + delay > end_) return;
-  cluster_.get_scheduler().schedule_task(delay, [this, scheduled = std::move(request)] {
+  cluster_.get_scheduler().schedule_task(delay, std::move(task));
+}
+
+void Workload::schedule_request(Duration delay, Request request) {
+  schedule_task(delay, [this, scheduled = std::move(request)] {
     cluster_.submit_request(random_.draw_element(cluster_.get_voters()), scheduled);
   });
 }
@@ -120,38 +130,15 @@ Cue Workload::draw_cue() {
   // The largest cues do not fit one datagram.
   Cue cue{std::vector<Action>(random_.draw_integer(1, random_.draw_chance(1) ? 150 : 3))};
   const auto media = random_.draw_chance(10) ? draw_media_switch() : media_;
-  for (auto& action : cue.actions) action = draw_action(media);
+  for (auto& action : cue.actions) {
+    action = draw_action(random_, rig_, media);
+    if (random_.draw_chance(4))
+      action = {.type = ActionType::kLevel,
+                .surfaces = action.surfaces,
+                .layer = action.layer,
+                .opacity = random_.draw_integer(0, kFullOpacity)};
+  }
   return cue;
-}
-
-Action Workload::draw_action(const MediaSwitch& media) {
-  using enum ActionType;
-  Action action{
-      .type = random_.draw_element(std::array{kPlay, kPlay, kStop, kPause, kResume, kSeek, kFade}),
-      .surfaces = draw_surfaces(),
-      // Most actions share two layers, so that they interact.
-      .layer = random_.draw_index(random_.draw_chance(90) ? 2 : kLayerCount)};
-  if (action.type == kPlay) {
-    action.asset = AssetId(random_.draw_index(media.frame_counts.size()));
-    if (media.get_frame_count(action.asset) == 0) action.asset = AssetId(0);
-    action.loop = random_.draw_chance(50);
-    action.position_frames = random_.draw_integer(0, media.get_frame_count(action.asset) - 1);
-  } else if (action.type == kSeek) {
-    action.position_frames = random_.draw_integer(0, 1000);
-  } else if (action.type == kFade) {
-    action.opacity = random_.draw_chance(30) ? 0 : random_.draw_integer(0, kFullOpacity);
-    action.duration_frames = random_.draw_chance(20) ? 0 : random_.draw_integer(1, 120);
-  }
-  return action;
-}
-
-SurfaceSet Workload::draw_surfaces() {
-  if (random_.draw_chance(25)) return rig_.get_all_surfaces();
-  SurfaceSet surfaces;
-  while (surfaces.empty() || random_.draw_chance(30)) {
-    surfaces.insert(SurfaceId(random_.draw_index(rig_.surfaces.size())));
-  }
-  return surfaces;
 }
 
 Duration Workload::draw_follow_up_delay() {

@@ -28,6 +28,7 @@ void Scenario::TearDown() {
 
 void Scenario::observe_tick(const ClosedTick& tick) {
   last_tick_ = tick.tick;
+  muted_ = tick.muted;
   blank_count_ += std::ssize(cluster_->get_rig().surfaces);
   for (const auto& judged : tick.records) {
     ++verdict_counts_[judged.verdict];

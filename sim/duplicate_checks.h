@@ -1,0 +1,12 @@
+#pragma once
+
+#include "verify/log_interpreter.h"
+
+namespace cuelock::sim {
+
+/// Throws Violation if both a GO and its duplicate ran, or if a GO was refused as a duplicate that
+/// is none. `shows` is ResolutionChecker::get_shows.
+void check_duplicate_gos(const verify::LogInterpreter& interpreter,
+                         const std::map<LogIndex, Show>& shows, FrameRate frame_rate);
+
+}  // namespace cuelock::sim

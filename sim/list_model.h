@@ -1,0 +1,44 @@
+#pragma once
+
+// What docs/cue-lists.md makes of a cue list. It shares no code with the leader's resolution.
+
+#include <map>
+
+#include "model/resolution.h"
+#include "verify/reference_layer.h"
+
+namespace cuelock::sim {
+
+/// The index after the last cue of the chain that runs from `cue_index`.
+[[nodiscard]] std::size_t find_chain_end(const CueList& list, std::size_t cue_index);
+/// The first cue of the chain that has the cue before `cue_index`; 0 at the top.
+[[nodiscard]] std::size_t find_previous_chain(const CueList& list, std::size_t cue_index);
+
+/// The steps of the chain that runs from `cue_index`.
+[[nodiscard]] std::vector<Step> list_chain_steps(const CueList& list, std::size_t cue_index,
+                                                 const MediaSwitch& media);
+/// In show frames, rounded to the nearest.
+[[nodiscard]] std::int64_t get_trigger_offset(Timecode trigger, FrameRate frame_rate);
+/// The steps of every triggered chain, in execution order.
+[[nodiscard]] std::vector<Step> list_timecode_steps(const CueList& list, const MediaSwitch& media,
+                                                    FrameRate frame_rate);
+
+/// The layers of a list, after its steps were played one by one.
+struct PlayedState {
+  std::map<std::pair<SurfaceId, std::size_t>, verify::ReferenceLayer> layers;
+  /// The frame from which the frames of restored layers count, and the first one that is shown.
+  ShowFrame origin;
+  ShowFrame first_frame;
+
+  /// Describes the first layer that `restored_layers` omit, add or would show differently.
+  [[nodiscard]] std::optional<std::string> find_difference(
+      const std::vector<RestoredLayer>& restored_layers, const MediaSwitch& media) const;
+};
+
+[[nodiscard]] PlayedState play_until_cue(const CueList& list, std::size_t cue_index,
+                                         const MediaSwitch& media);
+/// Plays the steps before `end_offset`.
+[[nodiscard]] PlayedState play_until_offset(const std::vector<Step>& steps, std::int64_t end_offset,
+                                            const MediaSwitch& media);
+
+}  // namespace cuelock::sim

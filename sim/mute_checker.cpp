@@ -1,0 +1,47 @@
+#include "sim/mute_checker.h"
+
+namespace cuelock::sim {
+namespace {
+
+/// The documented 100 ms, less the drift of a voter's clock.
+constexpr Duration kPanicTimeout = 99ms;
+
+}  // namespace
+
+void MuteChecker::observe_sink_start(bool has_marker) {
+  if (!std::exchange(has_started_, true) || has_marker) return;
+  // The whole rig may have restarted, and the disk may lack the last write.
+  for (const bool muted : {false, true}) writes_.push_back({muted, cluster_.get_time()});
+}
+
+void MuteChecker::observe_request(const Attempt& attempt) {
+  if (!has_verb(attempt.request, is_panic)) return;
+  cluster_.get_scheduler().schedule_task(kPanicTimeout, [this, &attempt] {
+    if (!attempt.reply || attempt.reply->status != ReplyStatus::kAcknowledged)
+      writes_.push_back({true});
+  });
+}
+
+void MuteChecker::observe_reply(const Attempt& attempt) {
+  if (attempt.reply->status != ReplyStatus::kAcknowledged && has_verb(attempt.request, is_panic))
+    writes_.push_back({true});
+}
+
+void MuteChecker::observe_sink_attempt(const SinkAttempt& attempt) {
+  if (attempt.command.verb > SinkVerb::kRestore) return;
+  if (!attempt.reply) {
+    writes_.push_back({attempt.command.verb == SinkVerb::kMute, kNever, &attempt});
+  } else if (attempt.reply->status == ReplyStatus::kAcknowledged) {
+    std::ranges::find(writes_, &attempt, &Write::attempt)->end = cluster_.get_time();
+    std::erase_if(writes_, [&](const Write& write) { return write.end < attempt.sent_at; });
+  }
+}
+
+void MuteChecker::observe_tick(const ClosedTick& tick) {
+  if (std::ranges::count(writes_, tick.muted, &Write::muted) == 0) {
+    throw Violation("tick {} has muted={}, which no current command explains", tick.tick.value,
+                    tick.muted);
+  }
+}
+
+}  // namespace cuelock::sim

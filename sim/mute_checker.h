@@ -1,0 +1,32 @@
+#pragma once
+
+#include "sim/cluster.h"
+
+namespace cuelock::sim {
+
+/// The mute is a regular register: each tick has the value of a write that no acknowledged,
+/// strictly later write has replaced.
+class MuteChecker final : public Observer {
+ public:
+  explicit MuteChecker(Cluster& cluster) : cluster_(cluster) { cluster.add_observer(*this); }
+
+  void observe_sink_start(bool has_marker) override;
+  void observe_request(const Attempt& attempt) override;
+  void observe_reply(const Attempt& attempt) override;
+  void observe_sink_attempt(const SinkAttempt& attempt) override;
+  void observe_tick(const ClosedTick& tick) override;
+
+ private:
+  struct Write {
+    bool muted = false;
+    /// When it had certainly taken effect. An unconfirmed write may do so at any later time.
+    GlobalTime end = kNever;
+    const SinkAttempt* attempt = nullptr;
+  };
+
+  Cluster& cluster_;
+  std::vector<Write> writes_{{false, GlobalTime()}};
+  bool has_started_ = false;
+};
+
+}  // namespace cuelock::sim

@@ -1,0 +1,156 @@
+#include "sim/timecode_checker.h"
+
+#include <fmt/format.h>
+
+#include "sim/list_model.h"
+#include "sim/timecode_source.h"
+#include "sim/timing_checker.h"
+#include "verify/reference_timeline.h"
+
+namespace cuelock::sim {
+namespace {
+
+/// The change of a reader and three frames.
+constexpr Duration kLockDuration = 400ms;
+/// Jitter, the error of the show clock, and the lag of the jitter filter behind drift.
+constexpr Duration kTimingAllowance = kMaxTimecodeJitter + 2ms;
+/// A shorter step is no jump, so the cues that it passes still run.
+constexpr Duration kMinJump = 150ms;
+
+}  // namespace
+
+Duration TimecodeChecker::get_lock_duration() const {
+  const Rig& rig = cluster_.get_rig();
+  return kLockDuration + ((rig.lead_frames + 1) * rig.frame_rate.get_period());
+}
+
+void TimecodeChecker::observe_timecode(const TimecodeFrame& frame) {
+  SourceHistory& source = sources_[frame.source];
+  if (frame.after_jump) source.jumps.push_back(frame.timecode);
+  source.steady_since = frame.steady_since;
+  const auto time = source.last_frame_time = cluster_.get_time();
+  Sample sample{frame.timecode, cluster_.get_show_time(time)};
+  const auto origin = sample.start - frame.timecode.get_elapsed_time();
+  auto& origins = source.origins;
+  if (origins.empty() || abs(origin - origins.back()) > 1ms) origins.push_back(origin);
+  sample.has_drifted = std::any_of(origins.rbegin() + 1, origins.rend(), [&](ShowTime earlier) {
+    return abs(origin - earlier) < kMinJump;
+  });
+  cluster_.get_scheduler().schedule_task(kCatchUpTimeout, [this, &source, sample, time] {
+    const auto start = std::max(source.steady_since, cluster_.get_fault_end() + kRecoveryTimeout);
+    if (start + get_lock_duration() <= time &&
+        source.last_frame_time > time + (kCatchUpTimeout / 2))
+      source.steady_samples.push_back(sample);
+  });
+}
+
+std::int64_t TimecodeChecker::check_log(const verify::LogInterpreter& interpreter,
+                                        const std::map<LogIndex, Show>& shows) {
+  if (sources_.empty()) return 0;
+  collect_executions(interpreter, shows);
+  // After a second load, one number may denote several cues.
+  for (const CueList& list : shows.rbegin()->second.lists) {
+    for (const ShowCue& cue : list.cues) {
+      if (shows.size() == 2) check_repetitions(list, cue);
+    }
+  }
+  std::int64_t checked_count = 0;
+  const auto check_sample = [&](const CueList& list, const Sample& sample) {
+    for (const ShowCue& cue : list.cues) {
+      if (cue.timecode_frame != sample.timecode.frame_number || cue.pre_wait_frames > 0) continue;
+      check_frame({list.name, cue.number}, sample);
+      ++checked_count;
+    }
+  };
+  for (const auto& [name, source] : sources_) {
+    for (const Sample& sample : source.steady_samples) {
+      const Show* show = find_chased_show(cluster_.get_rig().frame_rate.get_frame_at(sample.start));
+      if (show == nullptr) continue;
+      for (const CueList& list : show->lists) {
+        if (list.timecode_source == name && list.timecode_rate == sample.timecode.rate)
+          check_sample(list, sample);
+      }
+    }
+  }
+  return checked_count;
+}
+
+void TimecodeChecker::collect_executions(const verify::LogInterpreter& interpreter,
+                                         const std::map<LogIndex, Show>& shows) {
+  const Evidence evidence{cluster_.get_rig()};
+  verify::ReferenceTimeline timeline(evidence, interpreter);
+  while (const auto execution =
+             timeline.execute_next(cluster_.get_show_frame(cluster_.get_time()))) {
+    if (const auto& due = execution->due_step; due && due->operation->anchor) {
+      executions_[{due->operation->list, due->step->cue_number}].push_back(execution->frame);
+    }
+  }
+  using enum TransportVerb;
+  bool paused = false;
+  bool armed = true;
+  const Show* show = nullptr;
+  ShowFrame frame;
+  for (const auto& [index, logged] : interpreter.get_requests()) {
+    if (!interpreter.has_run(logged)) continue;
+    // A load has no frame. It lies between the frames of the entries around it.
+    frame = std::max(frame, logged.stamped.received_frame);
+    if (shows.contains(index)) show = &shows.at(index);
+    bool interrupts = shows.contains(index) || logged.has_command<MediaSwitch>();
+    for (const ResolvedOperation& operation : logged.get_operations()) {
+      const TransportVerb verb = operation.verb;
+      if (verb >= kPause && verb <= kPanic) paused = verb == kPause;
+      if (verb >= kPanic && verb <= kDisarmChase) armed = verb == kArmChase;
+      interrupts = interrupts || paused || !armed;
+    }
+    if (interrupts) {
+      chased_shows_.emplace(frame, nullptr);
+    } else if (!paused && armed && logged.is_timed() &&
+               (chased_shows_.empty() || chased_shows_.rbegin()->second != show)) {
+      chased_shows_.emplace(frame, show);
+    }
+  }
+}
+
+const Show* TimecodeChecker::find_chased_show(ShowFrame frame) const {
+  const auto margin_frames = cluster_.get_rig().frame_rate.count_frames(get_lock_duration());
+  const auto next = chased_shows_.upper_bound(frame - margin_frames);
+  if (next == chased_shows_.begin() ||
+      (next != chased_shows_.end() && next->first <= frame + margin_frames))
+    return nullptr;
+  return std::prev(next)->second;
+}
+
+void TimecodeChecker::check_repetitions(const CueList& list, const ShowCue& cue) {
+  if (!cue.timecode_frame || cue.pre_wait_frames > 0) return;
+  const auto trigger_time = Timecode{list.timecode_rate, *cue.timecode_frame}.get_elapsed_time();
+  const auto jump_count =
+      std::ranges::count_if(sources_[list.timecode_source].jumps, [&](Timecode position) {
+        return position.convert_label(list.timecode_rate).get_elapsed_time() <=
+               trigger_time + kMinJump;
+      });
+  const auto run_count = std::ssize(executions_[{list.name, cue.number}]);
+  if (run_count > jump_count) {
+    throw Violation("cue {} of list {} ran {} times, but timecode started before it {} times",
+                    cue.number, list.name, run_count, jump_count);
+  }
+}
+
+void TimecodeChecker::check_frame(const CueName& name, const Sample& sample) {
+  const FrameRate rate = cluster_.get_rig().frame_rate;
+  const auto due_time = rate.get_frame_start(ShowFrame(get_trigger_offset(sample.timecode, rate))) +
+                        (sample.start - sample.timecode.get_elapsed_time()).time_since_epoch();
+  const auto max_error = (rate.get_period() / (sample.has_drifted ? 1 : 2)) + kTimingAllowance;
+  std::vector<std::int64_t> errors_us;
+  for (const ShowFrame frame : executions_[name]) {
+    const auto error = rate.get_frame_start(frame) - due_time;
+    if (abs(error) <= kCatchUpTimeout / 2) errors_us.push_back(error / 1us);
+  }
+  if (errors_us.size() != 1 || std::abs(errors_us[0]) * 1us > max_error) {
+    throw Violation(
+        "cue {} of list {} was due in frame {} of steady timecode, but ran at [{}] us from its "
+        "trigger",
+        name.second, name.first, rate.get_frame_at(due_time).value, fmt::join(errors_us, ", "));
+  }
+}
+
+}  // namespace cuelock::sim

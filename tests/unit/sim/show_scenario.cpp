@@ -1,0 +1,69 @@
+#include "sim/show_scenario.h"
+
+#include "verify/log_checks.h"
+#include "verify/reference_timeline.h"
+
+namespace cuelock::sim {
+
+CueList ShowScenario::make_list(std::size_t cue_count) {
+  CueList list{"main"};
+  for (std::size_t index = 0; index < cue_count; ++index) {
+    list.cues.push_back(
+        {.number = std::to_string(index + 1),
+         .actions = {{.surfaces = {kSurface0, kSurface1}, .layer = index % kLayerCount}}});
+  }
+  return list;
+}
+
+void ShowScenario::load_list(const CueList& list) {
+  const Show show{.lists = {list}, .console_groups = {{"desks", {"main", "backup"}}}};
+  for (const Request& part : split_show(show, make_request({}).request_id, "editor")) {
+    ASSERT_THAT(send_request(part), is_acknowledged());
+  }
+}
+
+Request ShowScenario::make_transport(TransportVerb verb, const std::string& cue_number,
+                                     const std::string& console) {
+  auto request = make_request(TransportCommand{{{.verb = verb, .cue_number = cue_number}}});
+  request.console = console;
+  return request;
+}
+
+Reply ShowScenario::send_transport(TransportVerb verb, const std::string& cue_number) {
+  auto reply = send_request(make_transport(verb, cue_number));
+  advance_time(120ms);
+  return reply;
+}
+
+Reply ShowScenario::send_action(Action action) {
+  action.surfaces = {kSurface0};
+  return send_request(make_request(Cue{{action}}));
+}
+
+Reply ShowScenario::send_sink_command(SinkVerb verb, NodeId player) {
+  const SinkAttempt& attempt = cluster_->submit_sink_command(voters_[0], {verb, player});
+  advance_until([&] { return attempt.reply.has_value(); }, kReplyTimeout);
+  advance_until([&, tick = last_tick_] { return last_tick_ > tick; }, 20ms);
+  return attempt.reply.value();
+}
+
+ShowScenario::Playback ShowScenario::compute_playback() const {
+  const Evidence evidence{cluster_->get_rig(), collect_logs(*cluster_)};
+  VerificationReport report;
+  verify::LogInterpreter interpreter(verify::select_authoritative_log(evidence.logs), report);
+  interpreter.release_entries(get_status(sink_).release_index);
+  verify::ReferenceTimeline timeline(evidence, interpreter);
+  Playback playback;
+  while (const auto execution = timeline.execute_next(last_tick_)) {
+    if (!execution->due_step || execution->due_step->step->cue_number.empty()) continue;
+    playback.cue_numbers.push_back(execution->due_step->step->cue_number);
+    playback.cue_frames.push_back(execution->frame);
+  }
+  for (const auto& layer : timeline.get_stage().get_surfaces().front()) {
+    playback.positions.push_back(layer.empty() ? kEmpty : layer.get_media_position(last_tick_));
+    playback.opacities.push_back(layer.get_shown_opacity(last_tick_));
+  }
+  return playback;
+}
+
+}  // namespace cuelock::sim

@@ -1,0 +1,162 @@
+// The timecode chase of docs/cue-lists.md.
+
+#include "sim/show_scenario.h"
+
+namespace cuelock::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// `frame_count` frames after 01:00:00:00. One is two show frames.
+Timecode make_position(std::int64_t frame_count) {
+  return {TimecodeRate::k30, 108'000 + frame_count};
+}
+
+class TimecodeChaseTest : public ShowScenario {
+ protected:
+  /// The cues are spread evenly over `duration_frames`, from frame 30 on.
+  void load_song(std::int64_t cue_count, std::int64_t duration_frames, std::int64_t drift_ppm = 0) {
+    auto list = make_list(cue_count);
+    list.timecode_source = "ltc";
+    list.timecode_rate = TimecodeRate::k30;
+    for (std::int64_t index = 0; index < cue_count; ++index) {
+      list.cues[index].timecode_frame =
+          make_position(30 + (index * duration_frames / cue_count)).frame_number;
+    }
+    load_list(list);
+    source_.emplace(
+        *cluster_, "ltc",
+        std::vector<TimecodeSource::Reader>{{get_leader(), 2ms}, {list_followers().back(), 2ms}},
+        drift_ppm);
+  }
+
+  /// Starts at a tick, and returns the show frame of 01:00:00:00.
+  ShowFrame roll_from(std::int64_t frame_count) {
+    advance_until([&, tick = last_tick_] { return last_tick_ > tick; }, 20ms);
+    source_->roll_from(make_position(frame_count));
+    return last_tick_ - (2 * frame_count);
+  }
+
+  std::optional<TimecodeSource> source_;
+};
+
+TEST_F(TimecodeChaseTest, TwoHundredCuesInOneSecondAreExactAlthoughTheLeaderAndItsReaderAreKilled) {
+  load_song(200, 30);
+  const auto origin = roll_from(0);
+  advance_time(1500ms);
+  kill_nodes({get_leader()});
+  advance_time(3s);
+  const auto frames = compute_playback().cue_frames;
+  ASSERT_EQ(frames.size(), 200);
+  for (std::int64_t index = 0; index < 200; ++index)
+    EXPECT_EQ(frames[index] - origin, 2 * (30 + (index * 30 / 200)));
+  EXPECT_TRUE(get_show_status().lists[0].chasing);
+  EXPECT_EQ(get_show_status().timecode_sources.at(0).rank, 1);
+  EXPECT_EQ(blank_count_, 0);
+}
+
+TEST_F(TimecodeChaseTest, JumpGivesThePlayedStateWithoutFiringAndABackwardJumpRearms) {
+  load_song(3, 180);
+  auto origin = roll_from(120);
+  advance_time(1500ms);
+  EXPECT_EQ(compute_playback().positions[0], last_tick_ - origin - 60);
+  EXPECT_EQ(compute_playback().positions[1], last_tick_ - origin - 180);
+  origin = roll_from(60);
+  advance_time(1500ms);
+  const auto playback = compute_playback();
+  EXPECT_THAT(playback.cue_numbers, ElementsAre("3", "2"));
+  EXPECT_EQ(playback.positions[0], last_tick_ - origin - 60);
+  EXPECT_EQ(playback.positions[2], kEmpty);
+}
+
+TEST_F(TimecodeChaseTest, TwoFramesAtAnotherPositionAreNoJump) {
+  load_song(3, 180);
+  const auto origin = roll_from(15);
+  advance_time(1s);
+  source_->roll_from(make_position(150));
+  advance_time(66ms);
+  source_->roll_from(make_position(47));
+  advance_time(2s);
+  EXPECT_THAT(compute_playback().cue_frames, ElementsAre(origin + 60, origin + 180));
+}
+
+TEST_F(TimecodeChaseTest, CueOnTheFirstFrameRunsLateWithItsClipInStep) {
+  load_song(1, 0);
+  const auto origin = roll_from(30);
+  advance_time(1s);
+  EXPECT_THAT(compute_playback().cue_frames, ElementsAre(testing::Gt(origin + 60)));
+  EXPECT_EQ(compute_playback().positions[0], last_tick_ - origin - 60);
+}
+
+TEST_F(TimecodeChaseTest, DriftAndASmallStepTrimTheRemainingCuesButNoRunningClip) {
+  load_song(10, 270, -5000);
+  const auto origin = roll_from(20);
+  advance_time(2s);
+  source_->delay_next_frame(60ms);
+  advance_time(7s);
+  const auto playback = compute_playback();
+  ASSERT_EQ(playback.cue_frames.size(), 10);
+  EXPECT_NEAR(playback.cue_frames.back() - origin, (2 * 273) + 6, 1);
+  EXPECT_EQ(playback.positions[0], last_tick_ - playback.cue_frames[0]);
+}
+
+TEST_F(TimecodeChaseTest, CuesContinueForTwoSecondsAfterALossAndClipsKeepPlaying) {
+  load_song(4, 120);
+  const auto origin = roll_from(0);
+  advance_time(500ms);
+  source_->cut_signal();
+  advance_time(5s);
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "2"));
+  EXPECT_EQ(compute_playback().positions[0], last_tick_ - origin - 60);
+  EXPECT_FALSE(get_show_status().lists[0].chasing);
+}
+
+TEST_F(TimecodeChaseTest, StandingTimecodeShowsAStillFrameAndFiresNothing) {
+  load_song(2, 60);
+  for (const auto& [frame_count, as_full_frame] : {std::pair(55, true), {40, false}}) {
+    source_->stand_at(make_position(frame_count), as_full_frame);
+    advance_time(1s);
+    EXPECT_EQ(compute_playback().positions[0], 2 * (frame_count - 30));
+  }
+  EXPECT_THAT(compute_playback().cue_numbers, IsEmpty());
+}
+
+TEST_F(TimecodeChaseTest, LabelsOfAnotherRateAreChasedWithAnAlarm) {
+  load_song(1, 0);
+  const auto start_frame = last_tick_;
+  source_->roll_from(make_timecode({1}, TimecodeRate::k25).value());
+  advance_time(2s);
+  EXPECT_NEAR(compute_playback().cue_frames.at(0) - start_frame, 60, 1);
+  EXPECT_TRUE(get_show_status().lists[0].rate_mismatch);
+}
+
+TEST_F(TimecodeChaseTest, DisarmAndPauseSuspendTheChase) {
+  load_song(3, 90);
+  roll_from(0);
+  advance_time(400ms);
+  for (const auto& [suspend, resume] :
+       {std::pair(TransportVerb::kDisarmChase, TransportVerb::kArmChase),
+        {TransportVerb::kPause, TransportVerb::kResume}}) {
+    send_transport(suspend);
+    advance_time(750ms);
+    send_transport(resume);
+  }
+  advance_time(1s);
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("3"));
+}
+
+TEST_F(TimecodeChaseTest, SequenceContinuesFor2048ActionsWithoutVoters) {
+  load_song(3000, 60);
+  roll_from(0);
+  advance_time(900ms);
+  kill_nodes(voters_);
+  advance_time(2500ms);
+  EXPECT_GE(presented_record_.cue_sequence, 2048);
+  start_nodes(voters_);
+  advance_time(1s);
+  EXPECT_EQ(blank_count_, 0);
+}
+
+}  // namespace
+}  // namespace cuelock::sim
