@@ -65,6 +65,10 @@ struct ListChase {
       const auto first_offset = get_offset(source.first_timecode);
       if (anchor.first_offset - first_offset < frame_rate.count_frames(2 * kMaxStopDistance))
         anchor.first_offset = first_offset;
+      // If only the chase was interrupted, and not the source, some of those cues have run.
+      const auto& ended = inputs.transport.get_list(list.name).ended_sequence;
+      if (ended && abs(origin - frame_rate.get_frame_start(ended->origin_frame)) < kMinJump)
+        anchor.first_offset = std::max(anchor.first_offset, ended->end_offset);
       return anchor;
     }
     if (!last || !chasing) return std::nullopt;

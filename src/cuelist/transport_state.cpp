@@ -1,12 +1,29 @@
 #include "cuelist/transport_state.h"
 
 namespace cuelock {
+namespace {
+
+void end_sequence(ListState& list, ShowFrame frame) {
+  auto& anchor = list.anchor;
+  if (!anchor) return;
+  if (anchor->is_rolling()) {
+    list.ended_sequence.emplace(*anchor).end_offset =
+        std::min(anchor->end_offset, frame - anchor->origin_frame + 1);
+  }
+  anchor->type = AnchorType::kStop;
+}
+
+}  // namespace
 
 void TransportState::apply_operation(const ResolvedOperation& operation, ShowFrame frame) {
   using enum TransportVerb;
   const auto verb = operation.verb;
   if (operation.playhead) lists[operation.list].playhead = *operation.playhead;
-  if (operation.anchor) lists[operation.list].anchor = operation.anchor;
+  if (operation.anchor) {
+    auto& list = lists[operation.list];
+    if (operation.anchor->type != AnchorType::kUpdate) end_sequence(list, frame);
+    list.anchor = operation.anchor;
+  }
   if (verb == kPause || verb == kResume || verb == kStop || verb == kPanic) paused = verb == kPause;
   if (verb == kArmChase || verb == kDisarmChase || verb == kPanic) chase_armed = verb == kArmChase;
   if (verb == kStartPerformance)
@@ -14,8 +31,7 @@ void TransportState::apply_operation(const ResolvedOperation& operation, ShowFra
   if (verb == kEndPerformance) performance.running = false;
   for (auto& [name, list] : lists) {
     if (verb == kStartPerformance) list.playhead = {};
-    if (auto& anchor = list.anchor; anchor && (paused || !chase_armed))
-      anchor->type = AnchorType::kStop;
+    if (paused || !chase_armed) end_sequence(list, frame);
   }
 }
 

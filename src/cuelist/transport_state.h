@@ -11,6 +11,8 @@ struct ListState {
   Playhead playhead;
   /// The last anchor. Whatever else ends the timecode sequence changes its type to kStop.
   std::optional<Anchor> anchor;
+  /// The last timecode sequence that ended, with `end_offset` after the last step that it ran.
+  std::optional<Anchor> ended_sequence;
 
   [[nodiscard]] bool is_chasing() const { return anchor && anchor->is_rolling(); }
 };
