@@ -127,7 +127,7 @@ std::vector<RestoredLayer> compute_layers(std::span<const TimedCue> schedule,
     for (auto action_index = actions.size(); action_index-- > 0;) {
       const auto& action = actions[action_index];
       auto& surfaces = open_surfaces.at(action.layer);
-      if ((surfaces & action.surfaces).empty()) continue;
+      if (is_missing_play(action, media) || (surfaces & action.surfaces).empty()) continue;
       effective.emplace_back(action, schedule[index].offset_frames).first.surfaces =
           surfaces & action.surfaces;
       if (action.type <= ActionType::kStop) surfaces = surfaces - action.surfaces;

@@ -7,6 +7,11 @@
 
 namespace cuelock {
 
+/// A `play` of an asset that `media` lacks does nothing.
+[[nodiscard]] inline bool is_missing_play(const Action& action, const MediaSwitch& media) {
+  return action.type == ActionType::kPlay && media.get_frame_count(action.asset) == 0;
+}
+
 /// Cannot fail, and ignores `action.surfaces`. Playing an asset that `media` lacks does nothing.
 void apply_action(Layer& layer, const Action& action, ShowFrame frame, const MediaSwitch& media);
 /// Continues from the current position in the new version of the asset, or empties the layer.

@@ -27,6 +27,7 @@ class Execution {
   }
 
   void run_action(const Action& action, bool affects_follows) {
+    if (is_missing_play(action, *state_.media)) return;
     const auto change = [&](Layer& layer) { apply_action(layer, action, frame_, *state_.media); };
     change_layers(action.surfaces, action.layer, change);
     if (!affects_follows) return;
