@@ -101,6 +101,7 @@ bool Sink::execute_command(SinkVerb verb, NodeId player) {
   bool executed = true;
   if (verb == SinkVerb::kMute || verb == SinkVerb::kRestore) {
     context_.record_event(verb == SinkVerb::kMute ? "muted" : "restored");
+    mute_commanded_ = true;
     store_.set_mute(verb == SinkVerb::kMute ? MuteState::kRequested : MuteState::kOff);
   } else {
     executed = switcher_.execute_command(verb, player);
@@ -133,7 +134,8 @@ void Sink::start_ticks() {
   open_tick_ = get_frame_at(context_.now) + 1;
   // A fence rises by at most 2 per tick, so no earlier incarnation has leased a higher epoch.
   switcher_.reset_fences(Epoch(clock_.is_first_start() ? 0 : 2 * open_tick_.value));
-  if (!clock_.is_first_start() && !clock_.is_inherited() && store_.get_mute() == MuteState::kOff)
+  if (!clock_.is_first_start() && !clock_.is_inherited() && !mute_commanded_ &&
+      store_.get_mute() == MuteState::kOff)
     store_.set_mute(MuteState::kAfterRestart);
 }
 

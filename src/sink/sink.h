@@ -81,6 +81,7 @@ class Sink final : public Node {
 
   std::size_t repair_count_ = 0;
   bool presenting_ = false;
+  bool mute_commanded_ = false;
   LocalTime warm_up_start_ = kDistantFuture;
 
   LocalTime next_media_report_time_ = kDistantPast;
