@@ -115,6 +115,12 @@ void check_media_decision(const LoggedRequest& logged, const MediaSwitch& initia
   }
   if (!interpreter.has_run(logged) || !logged.is_timed()) return;
   if (frame_missing) add_violation("ran, but plays a frame that is not in");
+  // A panic or a pause must not be lost with a switch on which it does not depend.
+  const auto plays_media = [](TransportVerb verb) {
+    return fires_cue(verb) || verb == TransportVerb::kActions || verb == TransportVerb::kAnchor;
+  };
+  if (logged.has_command<TransportCommand>() && !has_verb(logged.stamped.request, plays_media))
+    return;
   if (preceding != nullptr && preceding->refused)
     add_violation("ran without the refused switch to");
 }

@@ -1,6 +1,14 @@
 #include "verify/reference_layer.h"
 
 namespace cuelock::verify {
+namespace {
+
+/// Only a restored layer can have a `start` after `frame`.
+std::int64_t count_elapsed_frames(ShowFrame start, ShowFrame frame) {
+  return std::max(frame, start) - start;
+}
+
+}  // namespace
 
 void ReferenceLayer::execute_action(const Action& action, ShowFrame frame,
                                     const MediaSwitch& media) {
@@ -16,6 +24,7 @@ void ReferenceLayer::execute_action(const Action& action, ShowFrame frame,
       break;
     case ActionType::kPause:
     case ActionType::kResume:
+      if (!empty()) set_position(get_media_position(frame), frame);
       clip_.paused = action.type == ActionType::kPause;
       break;
     case ActionType::kFade:
@@ -45,17 +54,17 @@ void ReferenceLayer::restore_state(const Layer& state, ShowFrame origin, const M
 }
 
 void ReferenceLayer::set_suspended(bool suspended, ShowFrame frame) {
-  set_position(get_position(frame), frame);
+  if (empty()) return;
+  set_position(suspended ? get_media_position(frame) : get_position(frame), frame);
   clip_.suspended = suspended;
   if (fade_.suspended == suspended) return;
-  const auto elapsed_frames = suspended ? frame - fade_.start_frame : 0;
+  const auto elapsed_frames = suspended ? count_elapsed_frames(fade_.start_frame, frame) : 0;
   fade_ = {get_opacity(frame), fade_.to, frame,
            std::max<std::int64_t>(fade_.duration_frames - elapsed_frames, 0), suspended};
 }
 
 std::int64_t ReferenceLayer::get_media_position(ShowFrame frame) const {
-  // Only a wrong restore gives a negative position, which must not index the media.
-  const auto position = std::max<std::int64_t>(get_position(frame), 0);
+  const auto position = get_position(frame);
   return clip_.loop ? position % clip_.frame_count : std::min(position, clip_.frame_count - 1);
 }
 
@@ -69,13 +78,14 @@ std::optional<ShowFrame> ReferenceLayer::find_end_frame() const {
 }
 
 std::int64_t ReferenceLayer::get_position(ShowFrame frame) const {
-  return clip_.position + (clip_.paused || clip_.suspended ? 0 : frame - clip_.position_frame);
+  return clip_.position +
+         (clip_.paused || clip_.suspended ? 0 : count_elapsed_frames(clip_.position_frame, frame));
 }
 
 std::int64_t ReferenceLayer::get_opacity(ShowFrame frame) const {
   if (fade_.suspended) return fade_.from;
-  const auto elapsed_frames = frame - fade_.start_frame;
-  if (fade_.duration_frames == 0 || elapsed_frames >= fade_.duration_frames) return fade_.to;
+  const auto elapsed_frames = count_elapsed_frames(fade_.start_frame, frame);
+  if (elapsed_frames >= fade_.duration_frames) return fade_.to;
   return fade_.from + ((fade_.to - fade_.from) * elapsed_frames / fade_.duration_frames);
 }
 

@@ -11,21 +11,21 @@ void ReferenceStage::visit_layers(const auto& visit_layer) {
 
 void ReferenceStage::execute_actions(const std::vector<Action>& actions, ShowFrame frame,
                                      bool affects_follows) {
-  detach_ended_follows(frame);
   for (const Action& action : actions) {
     if (action.type == ActionType::kPlay && media_.get_frame_count(action.asset) == 0) continue;
     for (const SurfaceId surface : action.surfaces.to_vector()) {
       surfaces_.at(surface.value).at(action.layer).execute_action(action, frame, media_);
     }
     if (!affects_follows) continue;
+    detach_ended_follows(frame);
     for (Sequence& sequence : sequences_) {
       auto& followed = sequence.followed;
       if (!followed || !followed->is_addressed(action.surfaces, action.layer)) continue;
       followed->layer.execute_action(action, frame, media_);
       if (action.type == ActionType::kPlay) followed->layer.remove_clip();
     }
+    update_follows();
   }
-  update_follows();
 }
 
 void ReferenceStage::switch_media(const MediaSwitch& media, ShowFrame frame) {
