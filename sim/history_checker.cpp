@@ -1,9 +1,19 @@
 #include "sim/history_checker.h"
 
 #include "base/hash.h"
+#include "verify/log_checks.h"
 
 namespace cuelock::sim {
 namespace {
+
+ClusterLogs collect_logs(const Cluster& cluster) {
+  const auto get_log = [&](NodeId node) {
+    return cluster.get_host(node).get_disk().get_synced_log().log;
+  };
+  ClusterLogs logs{.sink = get_log(cluster.get_rig().get_sink())};
+  for (const auto voter : cluster.get_voters()) logs.voters.push_back(get_log(voter));
+  return logs;
+}
 
 Evidence collect_evidence(const Cluster& cluster) {
   Evidence evidence{
@@ -23,13 +33,13 @@ Evidence collect_evidence(const Cluster& cluster) {
 
 }  // namespace
 
-ClusterLogs collect_logs(const Cluster& cluster) {
-  const auto get_log = [&](NodeId node) {
-    return cluster.get_host(node).get_disk().get_synced_log().log;
-  };
-  ClusterLogs logs{.sink = get_log(cluster.get_rig().get_sink())};
-  for (const auto voter : cluster.get_voters()) logs.voters.push_back(get_log(voter));
-  return logs;
+ReleasedLog::ReleasedLog(const Cluster& cluster)
+    : evidence{cluster.get_rig(), collect_logs(cluster)},
+      interpreter(verify::select_authoritative_log(evidence.logs), report) {
+  interpreter.release_entries(verify::find_stored_release(evidence.logs));
+  if (const auto& sink = cluster.get_host(evidence.rig.get_sink()); sink.is_running()) {
+    interpreter.release_entries(sink.get_status().release_index);
+  }
 }
 
 HistoryChecker::HistoryChecker(const Cluster& finished_cluster)

@@ -7,8 +7,14 @@
 
 namespace cuelock::sim {
 
-/// The synced logs.
-[[nodiscard]] ClusterLogs collect_logs(const Cluster& cluster);
+/// The synced logs of a cluster, interpreted as far as they or a running sink prove a release.
+struct ReleasedLog {
+  explicit ReleasedLog(const Cluster& cluster);
+
+  Evidence evidence;
+  VerificationReport report;
+  verify::LogInterpreter interpreter;
+};
 
 /// Checks P1 to P6 on every tick with the verifier behind `cuelock verify`. That needs the final
 /// logs first, so the ticks come from a TickBuffer or from a second run of the same seed.

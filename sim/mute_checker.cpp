@@ -9,9 +9,19 @@ constexpr Duration kPanicTimeout = 99ms;
 }  // namespace
 
 void MuteChecker::observe_sink_start(bool has_marker) {
-  if (!std::exchange(has_started_, true) || has_marker) return;
-  // The whole rig may have restarted, and the disk may lack the last write.
+  if (!std::exchange(sink_has_started_, true)) return;
+  sink_restart_time_ = cluster_.get_time();
+  if (has_marker) return;
+  // The disk may lack the last write.
   for (const bool muted : {false, true}) writes_.push_back({muted, cluster_.get_time()});
+}
+
+void MuteChecker::observe_event(NodeId /*node*/, std::string_view name) {
+  // No node that the sink reached has kept running.
+  if (name == "clock_era_started" && sink_restart_time_ &&
+      *sink_restart_time_ >= replacement_time_) {
+    writes_.push_back({true, *sink_restart_time_});
+  }
 }
 
 void MuteChecker::observe_request(const Attempt& attempt) {
@@ -33,6 +43,7 @@ void MuteChecker::observe_sink_attempt(const SinkAttempt& attempt) {
     writes_.push_back({attempt.command.verb == SinkVerb::kMute, kNever, &attempt});
   } else if (attempt.reply->status == ReplyStatus::kAcknowledged) {
     std::ranges::find(writes_, &attempt, &Write::attempt)->end = cluster_.get_time();
+    replacement_time_ = std::max(replacement_time_, attempt.sent_at);
     std::erase_if(writes_, [&](const Write& write) { return write.end < attempt.sent_at; });
   }
 }

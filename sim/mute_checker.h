@@ -11,6 +11,7 @@ class MuteChecker final : public Observer {
   explicit MuteChecker(Cluster& cluster) : cluster_(cluster) { cluster.add_observer(*this); }
 
   void observe_sink_start(bool has_marker) override;
+  void observe_event(NodeId node, std::string_view name) override;
   void observe_request(const Attempt& attempt) override;
   void observe_reply(const Attempt& attempt) override;
   void observe_sink_attempt(const SinkAttempt& attempt) override;
@@ -26,7 +27,11 @@ class MuteChecker final : public Observer {
 
   Cluster& cluster_;
   std::vector<Write> writes_{{false, GlobalTime()}};
-  bool has_started_ = false;
+  /// Unset during the first run of the sink.
+  std::optional<GlobalTime> sink_restart_time_;
+  bool sink_has_started_ = false;
+  /// The latest submission of an acknowledged write.
+  GlobalTime replacement_time_;
 };
 
 }  // namespace cuelock::sim

@@ -54,7 +54,8 @@ ShowPlan draw_plan(std::uint64_t seed) {
                        .timecode_source_count = random.draw_element(std::array{0, 0, 1, 1, 2})},
           .faults = {.enabled_percent = random.draw_element(std::array{10, 20, 40, 100}),
                      .triggered_percent = random.draw_element(std::array{0, 30, 90}),
-                     .mean_interval = random.draw_log_uniform_duration(60ms, 3s),
+                     // Rare faults leave intervals in which the strictest timing checks apply.
+                     .mean_interval = random.draw_log_uniform_duration(60ms, 15s),
                      .max_duration = random.draw_log_uniform_duration(50ms, 3s)}};
 }
 
@@ -97,6 +98,7 @@ Result<Coverage> run_plan(const ShowPlan& plan, std::ostream* trace) {
       check_history_by_rerun(simulation, plan);
     }
   } catch (const std::exception& error) {
+    if (tracer) tracer->write_executions();
     return make_error("{} (at {} s; {} voters, {} surfaces, {} fps)", error.what(),
                       format_seconds(cluster.get_time().time_since_epoch()), plan.rig.voter_count,
                       plan.rig.surfaces.size(), format_frame_rate(plan.rig.frame_rate));

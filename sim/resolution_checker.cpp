@@ -54,7 +54,6 @@ void check_stopped_layers(const ShowCue& cue, const std::vector<Step>& steps) {
 void check_addressed_surfaces(const Resolution& resolution) {
   SurfaceSet changed;
   for (const ResolvedOperation& resolved : resolution.operations) {
-    if (resolved.anchor) continue;
     for (const RestoredLayer& restored : resolved.layers) changed = changed | restored.surfaces;
     for (const Step& step : resolved.steps) {
       for (const Action& action : step.actions) changed = changed | action.surfaces;
@@ -114,6 +113,11 @@ void ResolutionChecker::add_show_part(const ShowPart& part, LogIndex index) {
 void ResolutionChecker::check_command(const TransportCommand& command,
                                       const verify::LoggedRequest& logged) {
   const Resolution& resolution = *logged.stamped.resolution;
+  if (command.operations.front().verb == TransportVerb::kAnchor) {
+    for (const auto& resolved : resolution.operations)
+      check_anchor(resolved.anchor.value(), resolved);
+    return;
+  }
   check_addressed_surfaces(resolution);
   if (!std::ranges::equal(command.operations, resolution.operations, {}, &TransportOperation::verb,
                           &ResolvedOperation::verb)) {
@@ -122,9 +126,7 @@ void ResolutionChecker::check_command(const TransportCommand& command,
   for (std::size_t index = 0; index < command.operations.size(); ++index) {
     const TransportOperation& operation = command.operations[index];
     const ResolvedOperation& resolved = resolution.operations[index];
-    if (resolved.anchor) {
-      check_anchor(*resolved.anchor, resolved);
-    } else if (uses_list(operation.verb)) {
+    if (uses_list(operation.verb)) {
       check_list_operation(operation, resolved);
     } else if (operation.verb == TransportVerb::kActions) {
       check_steps({{.actions = operation.actions}}, resolved.steps);

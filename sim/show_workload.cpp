@@ -56,7 +56,7 @@ void Workload::change_timecode(std::size_t source_index, Duration max_interval) 
   const Timecode position = timecode_ranges_[source_index].draw_position(random_);
   const auto interval =
       random_.draw_chance(20) ? draw_follow_up_delay() : random_.draw_duration(0s, max_interval);
-  if (random_.draw_chance(50)) {
+  if (source.get_position() == Timecode() || random_.draw_chance(45)) {
     source.roll_from(position);
   } else if (random_.draw_chance(25)) {
     source.cut_signal();

@@ -5,7 +5,6 @@
 #include "sim/duplicate_checks.h"
 #include "sim/history_checker.h"
 #include "sim/resolution_checker.h"
-#include "verify/log_checks.h"
 
 namespace cuelock::sim {
 namespace {
@@ -74,12 +73,11 @@ void Simulation::heal_and_check_progress() {
 }
 
 void Simulation::check_show_control() {
-  const ClusterLogs logs = collect_logs(cluster_);
-  VerificationReport report;
-  verify::LogInterpreter interpreter(verify::select_authoritative_log(logs), report);
-  for (const auto* logged :
-       interpreter.release_entries(verify::find_stored_release(logs)).requests) {
-    for (const auto& operation : logged->get_operations())
+  const ReleasedLog log(cluster_);
+  const auto& interpreter = log.interpreter;
+  for (const auto& [index, logged] : interpreter.get_requests()) {
+    if (logged.refused) continue;
+    for (const auto& operation : logged.get_operations())
       ++coverage_.verb_counts[get_verb_name(operation.verb)];
   }
   ResolutionChecker resolutions(cluster_.get_rig(), interpreter);

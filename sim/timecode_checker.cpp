@@ -27,6 +27,7 @@ Duration TimecodeChecker::get_lock_duration() const {
 void TimecodeChecker::observe_timecode(const TimecodeFrame& frame) {
   SourceHistory& source = sources_[frame.source];
   if (frame.after_jump) source.jumps.push_back(frame.timecode);
+  source.last_timecode = frame.timecode;
   source.steady_since = frame.steady_since;
   const auto time = source.last_frame_time = cluster_.get_time();
   Sample sample{frame.timecode, cluster_.get_show_time(time)};
@@ -42,6 +43,14 @@ void TimecodeChecker::observe_timecode(const TimecodeFrame& frame) {
         source.last_frame_time > time + (kCatchUpTimeout / 2))
       source.steady_samples.push_back(sample);
   });
+}
+
+void TimecodeChecker::observe_event(NodeId /*node*/, std::string_view name) {
+  // A new era skips show frames, and the steps in them. To the chase, every source then jumps back.
+  for (auto& [source_name, source] : sources_) {
+    if (name == "clock_era_started" && source.last_timecode)
+      source.jumps.push_back(*source.last_timecode);
+  }
 }
 
 std::int64_t TimecodeChecker::check_log(const verify::LogInterpreter& interpreter,
@@ -95,7 +104,7 @@ void TimecodeChecker::collect_executions(const verify::LogInterpreter& interpret
     // A load has no frame. It lies between the frames of the entries around it.
     frame = std::max(frame, logged.stamped.received_frame);
     if (shows.contains(index)) show = &shows.at(index);
-    bool interrupts = shows.contains(index) || logged.has_command<MediaSwitch>();
+    bool interrupts = shows.contains(index);
     for (const ResolvedOperation& operation : logged.get_operations()) {
       const TransportVerb verb = operation.verb;
       if (verb >= kPause && verb <= kPanic) paused = verb == kPause;

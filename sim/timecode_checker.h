@@ -16,6 +16,7 @@ class TimecodeChecker final : public Observer {
   explicit TimecodeChecker(Cluster& cluster) : cluster_(cluster) { cluster.add_observer(*this); }
 
   void observe_timecode(const TimecodeFrame& frame) override;
+  void observe_event(NodeId node, std::string_view name) override;
   /// `shows` is ResolutionChecker::get_shows. Returns the number of cues whose frame was checked.
   std::int64_t check_log(const verify::LogInterpreter& interpreter,
                          const std::map<LogIndex, Show>& shows);
@@ -29,6 +30,7 @@ class TimecodeChecker final : public Observer {
 
   struct SourceHistory {
     std::vector<Timecode> jumps;
+    std::optional<Timecode> last_timecode;
     std::vector<Sample> steady_samples;
     GlobalTime steady_since;
     GlobalTime last_frame_time;

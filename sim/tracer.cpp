@@ -2,6 +2,9 @@
 
 #include <array>
 
+#include "sim/history_checker.h"
+#include "verify/reference_timeline.h"
+
 namespace cuelock::sim {
 namespace {
 
@@ -184,6 +187,17 @@ std::string format_command(const ServiceChange& change) {
   return fmt::format("surface={} in_service={}", change.surface.value, change.in_service);
 }
 
+std::string format_operation(const ResolvedOperation& operation) {
+  auto text =
+      fmt::format(" {}:{}:{}", get_verb_name(operation.verb), operation.list, operation.cue_number);
+  if (const auto& anchor = operation.anchor) {
+    text += fmt::format(" type={} {} origin={} first_offset={}", static_cast<int>(anchor->type),
+                        format_timecode(anchor->position), anchor->origin_frame.value,
+                        anchor->first_offset);
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string format_seconds(Duration duration) {
@@ -254,6 +268,23 @@ void Tracer::observe_tick(const ClosedTick& tick) {
                         kVerdictNames.at(static_cast<std::size_t>(judged.verdict)));
   }
   write_line(text);
+}
+
+void Tracer::write_executions() {
+  const ReleasedLog log(cluster_);
+  verify::ReferenceTimeline timeline(log.evidence, log.interpreter);
+  while (const auto execution =
+             timeline.execute_next(cluster_.get_show_frame(cluster_.get_time()))) {
+    output_ << fmt::format("frame {} {}", execution->frame.value,
+                           describe_request(*execution->logged));
+    if (const auto& due = execution->due_step) {
+      output_ << fmt::format(" step {}:{}", due->operation->list, due->step->cue_number);
+    } else {
+      for (const auto& operation : execution->logged->get_operations())
+        output_ << format_operation(operation);
+    }
+    output_ << '\n';
+  }
 }
 
 }  // namespace cuelock::sim

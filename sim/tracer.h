@@ -24,6 +24,9 @@ class Tracer final : public Observer {
   void observe_timecode(const TimecodeFrame& frame) override;
   void observe_tick(const ClosedTick& tick) override;
 
+  /// Writes what the final log executes, by show frame.
+  void write_executions();
+
  private:
   void write_line(std::string_view text);
   [[nodiscard]] std::string get_name(NodeId node) const {

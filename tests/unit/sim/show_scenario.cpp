@@ -1,6 +1,5 @@
 #include "sim/show_scenario.h"
 
-#include "verify/log_checks.h"
 #include "verify/reference_timeline.h"
 
 namespace cuelock::sim {
@@ -48,11 +47,8 @@ Reply ShowScenario::send_sink_command(SinkVerb verb, NodeId player) {
 }
 
 ShowScenario::Playback ShowScenario::compute_playback() const {
-  const Evidence evidence{cluster_->get_rig(), collect_logs(*cluster_)};
-  VerificationReport report;
-  verify::LogInterpreter interpreter(verify::select_authoritative_log(evidence.logs), report);
-  interpreter.release_entries(get_status(sink_).release_index);
-  verify::ReferenceTimeline timeline(evidence, interpreter);
+  const ReleasedLog log(*cluster_);
+  verify::ReferenceTimeline timeline(log.evidence, log.interpreter);
   Playback playback;
   while (const auto execution = timeline.execute_next(last_tick_)) {
     if (!execution->due_step || execution->due_step->step->cue_number.empty()) continue;
