@@ -76,6 +76,28 @@ TEST_F(CheckerTest, DetectsBlankTick) {
   EXPECT_THAT([&] { timing_->observe_tick({}); }, is_violation("blank"));
 }
 
+TEST_F(CheckerTest, DetectsAThirdBlankTickUnderPacketLoss) {
+  TakeoverChecker checker(*cluster_);
+  cluster_->get_network().add_fault(nodes_, nodes_, {.loss_percent = kTolerableLossPercent});
+  advance_time(100ms);
+  checker.observe_tick({});
+  checker.observe_tick({});
+  EXPECT_THAT([&] { checker.observe_tick({}); }, is_violation("P3"));
+}
+
+TEST_F(CheckerTest, DetectsAnUnrequestedMute) {
+  MuteChecker checker(*cluster_);
+  EXPECT_THAT([&] { checker.observe_tick({.muted = true}); }, is_violation("muted=true"));
+}
+
+TEST_F(CheckerTest, DetectsALostFaderMove) {
+  FaderChecker checker(*cluster_);
+  checker.observe_level({.type = ActionType::kLevel, .surfaces = {kSurface0}});
+  advance_time(kCatchUpTimeout);
+  EXPECT_THAT([&] { checker.check_log(ReleasedLog(*cluster_).interpreter); },
+              is_violation("missed frame"));
+}
+
 TEST_F(CheckerTest, DetectsLateAndUndecidedCues) {
   attempt_.reply->assigned_frame = attempt_.reply->assigned_frame + 2;
   EXPECT_THAT([&] { timing_->observe_reply(attempt_); }, is_violation("was due"));

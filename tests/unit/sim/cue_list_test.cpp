@@ -211,5 +211,24 @@ TEST_F(CueListTest, PerformanceResetsPlayheadsAndRequestIdsExceptItsOwn) {
   EXPECT_EQ(get_show_status().performance.number, 2);
 }
 
+TEST_F(CueListTest, PlayOfARemovedAssetNeitherCancelsAFollowNorEmptiesARestoredLayer) {
+  const Action removed_play{.surfaces = {kSurface0}, .asset = kShortAsset};
+  auto list = make_list(3);
+  list.cues[0].continuation = Continuation::kAutoFollow;
+  load_list(list);
+  send_transport(kGo);
+  auto scheduled = make_request(Cue{{removed_play}});
+  scheduled.delay_frames = 60;
+  send_request(scheduled);
+  send_request(make_request(make_simulated_switch(cluster_->get_rig(), MediaVersion(2))));
+  advance_time(11s);
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "2"));
+
+  list.cues[1].actions = {removed_play};
+  load_list(list);
+  send_transport(kGoto, "3");
+  EXPECT_EQ(compute_playback().positions[0], 599);
+}
+
 }  // namespace
 }  // namespace cuelock::sim

@@ -73,5 +73,27 @@ TEST_F(LostCueTest, RunningPlayersFollowTheLogAfterEveryDiskIsRestoredFromABacku
   EXPECT_EQ(presented_record_.history_hash, backup_record.history_hash);
 }
 
+TEST_F(LostCueTest, ReleaseThatOnlyPlayersHaveBlocksElectionsUntilTheRigIsRebooted) {
+  start_cluster(make_rig(1, 2));
+  const auto backup = get_disk(voters_[0]).read_log();
+  ASSERT_THAT(send_request(make_cue()), is_on_time());
+  advance_time(100ms);
+  cut_power(voters_);
+  kill_nodes({sink_});
+  get_disk(voters_[0]).replace_content(backup);
+  get_disk(sink_).replace_content({});
+  simulation_->get_consensus_checker().forget_commits();
+  start_nodes(nodes_);
+  cluster_->get_host(voters_[0]).force_recovery();
+  advance_time(900ms);
+  EXPECT_EQ(presented_record_.show_frame, last_tick_);
+  EXPECT_FALSE(cluster_->find_leader());
+
+  cut_power(nodes_);
+  start_nodes(nodes_);
+  advance_time(kRecoveryTimeout);
+  EXPECT_EQ(presented_record_.cue_sequence, 0);
+}
+
 }  // namespace
 }  // namespace cuelock::sim

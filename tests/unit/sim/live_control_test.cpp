@@ -74,5 +74,14 @@ TEST_F(LiveControlTest, ManualTakeoverAndDrainLeaveNoBlank) {
   EXPECT_EQ(blank_count_, 0);
 }
 
+TEST_F(LiveControlTest, RestoreThatIsAcknowledgedWhileTheRigRestartsStands) {
+  cut_power(nodes_);
+  start_nodes(nodes_);
+  const SinkAttempt& attempt = cluster_->submit_sink_command(voters_[0], {SinkVerb::kRestore});
+  advance_time(kRecoveryTimeout);
+  EXPECT_THAT(attempt.reply.value(), is_acknowledged());
+  EXPECT_FALSE(muted_);
+}
+
 }  // namespace
 }  // namespace cuelock::sim

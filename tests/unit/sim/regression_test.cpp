@@ -191,5 +191,26 @@ TEST_F(RegressionTest, ErasedSinkRepeatsNoTickOfAnEraThatNoSurvivorKnows) {
   EXPECT_GT(last_tick_, tick);
 }
 
+TEST_F(RegressionTest, ReleaseDuringWarmUpSurvivesTheSinkAndTheOnlyVoter) {
+  start_cluster(make_rig(1, 1));
+  const auto release_index = get_status(sink_).release_index;
+  cut_links(voters_, players_);
+  cluster_->get_network().add_fault({sink_}, players_,
+                                    {.loss_percent = 100, .filter = is_message<Tally>}, 300ms);
+  cut_power({sink_});
+  start_nodes({sink_});
+  simulation_->get_triggers().run_after_message(
+      [&](const Message& message) {
+        const auto* update = std::get_if<FeedUpdate>(&message);
+        return update != nullptr && update->release.index > release_index;
+      },
+      [&](NodeId /*sink*/) { kill_nodes({sink_, voters_[0]}); });
+  advance_until([&] { return !cluster_->get_host(sink_).is_running(); }, 1s);
+  const auto last_presented_frame = presented_record_.show_frame;
+  start_nodes({sink_});
+  advance_time(kCatchUpTimeout);
+  EXPECT_GT(presented_record_.show_frame, last_presented_frame);
+}
+
 }  // namespace
 }  // namespace cuelock::sim

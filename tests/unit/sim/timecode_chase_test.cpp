@@ -158,5 +158,15 @@ TEST_F(TimecodeChaseTest, SequenceContinuesFor2048ActionsWithoutVoters) {
   EXPECT_EQ(blank_count_, 0);
 }
 
+TEST_F(TimecodeChaseTest, RearmingSoonAfterAStartRepeatsNoCue) {
+  load_song(1, 0);
+  roll_from(28);
+  advance_time(200ms);
+  send_transport(TransportVerb::kDisarmChase);
+  send_transport(TransportVerb::kArmChase);
+  advance_time(1s);
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1"));
+}
+
 }  // namespace
 }  // namespace cuelock::sim
