@@ -34,9 +34,9 @@ std::size_t choose_surface_count(std::size_t core_count) {
 }
 
 RehearsalResult run_demo_show(Rehearsal& rehearsal, Duration duration) {
-  constexpr std::array kSteps{send_instant_bursts,   send_spread_burst,    send_duplicate_requests,
-                              stall_primary,         kill_primary_in_fade, kill_leader_in_burst,
-                              restart_empty_standby, stop_voter_majority};
+  constexpr std::array kSteps{fire_list_cues,          send_instant_bursts,   send_spread_burst,
+                              send_duplicate_requests, stall_primary,         kill_primary_in_fade,
+                              kill_leader_in_burst,    restart_empty_standby, stop_voter_majority};
   rehearsal.get_progress().print_event(
       fmt::format("The show is running; {} consoles send {} cues per second",
                   rehearsal.get_options().console_count, 1s / kCueInterval));

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "rehearsal/network_cut.h"
@@ -10,6 +11,9 @@
 namespace cuelock {
 namespace {
 
+constexpr int kGoCount = 5;
+/// Longer than the window in which a second GO is a duplicate.
+constexpr Duration kGoInterval = 150ms;
 constexpr Duration kPrimaryStallDuration = 400ms;
 constexpr Duration kFadeDuration = 3s;
 constexpr Duration kKillDelayInFade = 500ms;
@@ -65,6 +69,20 @@ VoterSet select_minority(const Rig& rig, NodeId leader) {
 }
 
 }  // namespace
+
+void fire_list_cues(Rehearsal& rehearsal) {
+  print_event(rehearsal, "GO: the consoles fire cues 1 to {} of the list \"main\"", kGoCount);
+  for (int number = 1; number <= kGoCount; ++number) {
+    const auto frame = rehearsal.submit_cue(rehearsal.get_workload().make_go());
+    if (std::ranges::none_of(rehearsal.wait_for_replies(), [&](const ClientAttempt& attempt) {
+          return get_acknowledged_frame(attempt) == frame &&
+                 attempt.reply->cue_number == std::to_string(number);
+        })) {
+      rehearsal.get_evidence().report_missing(fmt::format("a GO that fired cue {}", number));
+    }
+    rehearsal.sleep_for(kGoInterval);
+  }
+}
 
 void send_instant_bursts(Rehearsal& rehearsal) {
   const auto burst_size = rehearsal.get_options().burst_size;

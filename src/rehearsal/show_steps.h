@@ -7,6 +7,7 @@
 
 namespace cuelock {
 
+void fire_list_cues(Rehearsal& rehearsal);
 void send_instant_bursts(Rehearsal& rehearsal);
 void send_spread_burst(Rehearsal& rehearsal);
 void send_duplicate_requests(Rehearsal& rehearsal);

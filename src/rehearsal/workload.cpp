@@ -50,6 +50,12 @@ Request Workload::make_cue(std::vector<Action> actions) {
   return {.request_id = fmt::format("cue-{}", cue_count_++), .command = Cue{std::move(actions)}};
 }
 
+Request Workload::make_go(std::string cue_number) {
+  auto request = make_cue({});
+  request.command = TransportCommand{{{.list = "main", .cue_number = std::move(cue_number)}}};
+  return request;
+}
+
 SurfaceId Workload::draw_surface() {
   return SurfaceId(surface_sampler_.draw_index(generator_));
 }

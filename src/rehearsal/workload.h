@@ -30,6 +30,8 @@ class Workload {
   [[nodiscard]] Request generate_cue();
   /// An immediate cue with `actions` and the next request id.
   [[nodiscard]] Request make_cue(std::vector<Action> actions);
+  /// A GO for the sample show's list. An empty `cue_number` fires the cue at the playhead.
+  [[nodiscard]] Request make_go(std::string cue_number = {});
   /// Uniform in [`minimum`, `maximum`]. Scenarios also draw their faults with it.
   [[nodiscard]] std::int64_t draw_integer(std::int64_t minimum, std::int64_t maximum);
   [[nodiscard]] Duration draw_duration(Duration minimum, Duration maximum) {
