@@ -100,12 +100,17 @@ class WebSocketSession final : public Session {
   }
 
   void authenticate_client(const Result<JsonElement>& json) {
-    if (json && FieldReader(*json).read_string("type") == "authenticate") {
-      access_ = context_.router.authenticate_token(FieldReader(*json).read_string("token"));
+    std::string id(kNoId);
+    if (json) {
+      FieldReader reader(*json);
+      id = read_id(reader);
+      if (reader.read_string("type") == "authenticate") {
+        access_ = context_.router.authenticate_token(reader.read_string("token"));
+      }
     }
     connection_.record_request(access_);
     if (access_ != Access::kNone) return send_welcome();
-    send_response(kNoId,
+    send_response(id,
                   make_refusal_response(
                       401, "unauthorized",
                       "The token is missing or wrong. The first message must be `authenticate`, "
