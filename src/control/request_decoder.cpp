@@ -7,13 +7,17 @@
 namespace cuelock {
 namespace {
 
+constexpr std::string_view kSurfaceExpectation =
+    "a surface of the cluster, a group of the loaded show or \"all\"";
+
 SurfaceSet read_surfaces(FieldReader& reader, const NameIndex& names) {
   const auto json = reader.read_required<JsonElement>("surfaces");
   if (!json) return {};
   if (!json->is_array()) {
     const auto group = json->is_string() ? names.find_surfaces(*json) : std::nullopt;
     if (group) return *group;
-    reader.reject_value("surfaces", *json, "an array of names, a surface, a group or \"all\"");
+    reader.reject_value("surfaces", *json,
+                        fmt::format("an array of names, {}", kSurfaceExpectation));
     return {};
   }
   const auto& rig_surfaces = names.get_rig().surfaces;
@@ -30,8 +34,7 @@ SurfaceSet read_surfaces(FieldReader& reader, const NameIndex& names) {
     } else if (const auto group = names.find_surfaces(name)) {
       surfaces = surfaces | *group;
     } else {
-      reader.reject_value(fmt::format("surfaces[{}]", index), element,
-                          "a surface of the cluster or a group of the loaded show");
+      reader.reject_value(fmt::format("surfaces[{}]", index), element, kSurfaceExpectation);
       break;
     }
     ++index;
@@ -140,8 +143,10 @@ InvalidRequest describe_invalid_request(JsonElement json, Error error, const Nam
   FieldReader reader(json);
   const auto request_id = reader.read_string("request_id");
   const auto version = parse_media_version(reader.read_string("media_version"));
+  const bool is_final = !error.message.ends_with(kSurfaceExpectation);
   return {std::move(error), std::string(request_id.size() <= kMaxIdentifierBytes ? request_id : ""),
-          version && names.find_media_switch(*version) == nullptr ? version : std::nullopt};
+          version && names.find_media_switch(*version) == nullptr ? version : std::nullopt,
+          is_final};
 }
 
 }  // namespace

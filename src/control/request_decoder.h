@@ -22,6 +22,8 @@ struct InvalidRequest {
   std::string request_id;
   /// The version to activate, if it is not staged.
   std::optional<MediaVersion> missing_version;
+  /// False for an unknown name in `surfaces`, which another voter may know as a group.
+  bool is_final = true;
 };
 
 /// The independent requests of one body.

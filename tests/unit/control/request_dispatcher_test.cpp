@@ -14,7 +14,7 @@ constexpr MediaVersion kVersion{0xabc};
 constexpr std::string_view kActivation =
     R"({"request_id": "a", "media_version": "0000000000000abc"})";
 
-class MediaDispatchTest : public testing::Test {
+class DispatchTest : public testing::Test {
  protected:
   /// The request that reaches the voter. Without one, `response` is the refusal.
   std::optional<Request> post_body(Endpoint endpoint, std::string_view body) {
@@ -46,7 +46,7 @@ class MediaDispatchTest : public testing::Test {
   RequestDispatcher dispatcher{hub, documents};
 };
 
-TEST_F(MediaDispatchTest, BuildsTheSwitchOnceTheManifestIsStaged) {
+TEST_F(DispatchTest, BuildsTheSwitchOnceTheManifestIsStaged) {
   EXPECT_FALSE(post_body(Endpoint::kMedia, kActivation));
   EXPECT_EQ(response.status, 503);
   EXPECT_THAT(response.body, HasSubstr("no manifest of media version 0000000000000abc"));
@@ -56,20 +56,20 @@ TEST_F(MediaDispatchTest, BuildsTheSwitchOnceTheManifestIsStaged) {
   EXPECT_TRUE(post_body(Endpoint::kMedia, kActivation) == expected);
 }
 
-TEST_F(MediaDispatchTest, RejectsAMalformedVersion) {
+TEST_F(DispatchTest, RejectsAMalformedVersion) {
   EXPECT_FALSE(post_body(Endpoint::kMedia, R"({"request_id": "a", "media_version": "abc"})"));
   EXPECT_EQ(response.status, 400);
   EXPECT_THAT(response.body, HasSubstr("16 hexadecimal digits"));
 }
 
-TEST_F(MediaDispatchTest, ResolvesAnAddedAssetBeforeThisVoterLearnsOfTheSwitch) {
+TEST_F(DispatchTest, ResolvesAnAddedAssetBeforeThisVoterLearnsOfTheSwitch) {
   EXPECT_FALSE(post_play("encore", 0));
   staged = true;
   EXPECT_TRUE(post_play("encore", 89));
   EXPECT_FALSE(post_play("encore", 90));
 }
 
-TEST_F(MediaDispatchTest, ForwardsRetriesOfRemovedAndShortenedAssetsUnchanged) {
+TEST_F(DispatchTest, ForwardsRetriesOfRemovedAndShortenedAssetsUnchanged) {
   const auto removed = post_play("asset-0", 0);
   const auto shortened = post_play("asset-1", 599);
   ASSERT_TRUE(removed && shortened);
@@ -80,12 +80,23 @@ TEST_F(MediaDispatchTest, ForwardsRetriesOfRemovedAndShortenedAssetsUnchanged) {
   EXPECT_TRUE(post_play("asset-1", 599) == shortened);
 }
 
-TEST_F(MediaDispatchTest, GivesNoFinalRefusalWithoutTheActiveManifest) {
+TEST_F(DispatchTest, GivesNoFinalRefusalWithoutTheActiveManifest) {
   hub.deliver_media_version(kVersion);
   run_handlers(hub);
   EXPECT_TRUE(post_play("asset-2", 0));
   EXPECT_FALSE(post_play("encore", 0));
   EXPECT_THAT(response.body, HasSubstr(R"("reason":"manifest_missing","final":false)"));
+}
+
+TEST_F(DispatchTest, GivesNoFinalRefusalForAGroupThatThisVoterDoesNotKnow) {
+  constexpr std::string_view kCue =
+      R"({"request_id": "a", "actions": [{"type": "stop", "surfaces": ["wall"], "layer": 99}]})";
+  EXPECT_FALSE(post_body(Endpoint::kCues, kCue));
+  EXPECT_THAT(response.body, HasSubstr(R"("reason":"invalid_request","final":false)"));
+  hub.deliver_show(make_show_status().show);
+  run_handlers(hub);
+  EXPECT_FALSE(post_body(Endpoint::kCues, kCue));
+  EXPECT_THAT(response.body, HasSubstr(R"("final":true,"message":"actions[0].layer)"));
 }
 
 }  // namespace
