@@ -29,7 +29,9 @@ Result<ExitStatus> run_cue(CueOptions options) {
     options.submission.fields["actions"].emplace_array().emplace_back(options.action);
     return submit_fields(options.submission);
   }
-  return submit_requests(options.submission, [&](const NameIndex& names) {
+  return submit_requests(options.submission, [&](NameIndex names, const ClusterClient& client) {
+    // Without a running cluster, the file is still checked.
+    std::ignore = client.add_surface_groups(names);
     return read_cue_file(options.file == "-" ? "/dev/stdin" : options.file,
                          options.submission.fields, names);
   });

@@ -3,7 +3,6 @@
 #include <boost/json/serialize.hpp>
 #include <future>
 
-#include "client/cluster_client.h"
 #include "client/cue_file.h"
 #include "client/report_format.h"
 #include "control/reply_json.h"
@@ -53,9 +52,7 @@ Result<ExitStatus> submit_requests(const SubmissionOptions& options,
   const auto config = load_cluster_config(options.directory);
   if (!config) return tl::unexpected(config.error());
   const ClusterClient client(*config);
-  auto names = load_name_index(*config);
-  auto requests = make_requests(names);
-  if (!requests && client.add_surface_groups(names)) requests = make_requests(names);
+  const auto requests = make_requests(load_name_index(*config), client);
   if (!requests) return tl::unexpected(requests.error());
 
   const bool is_panic =
@@ -79,12 +76,12 @@ Result<ExitStatus> submit_requests(const SubmissionOptions& options,
 }
 
 Result<ExitStatus> submit_fields(const SubmissionOptions& options) {
-  return submit_requests(options, [&](const NameIndex& names) {
+  return submit_requests(options, [&](NameIndex names, const ClusterClient& client) {
     auto fields = options.fields;
     fields.emplace("request_id", generate_request_id());
-    return decode_request(fields, names).map([](const Request& request) {
-      return std::vector{request};
-    });
+    auto request = decode_request(fields, names);
+    if (!request && client.add_surface_groups(names)) request = decode_request(fields, names);
+    return request.map([](const Request& valid) { return std::vector{valid}; });
   });
 }
 

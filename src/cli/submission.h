@@ -8,8 +8,7 @@
 #include <vector>
 
 #include "cli/command.h"
-#include "control/name_index.h"
-#include "model/request.h"
+#include "client/cluster_client.h"
 
 namespace cuelock {
 
@@ -36,7 +35,8 @@ void add_submission_options(CLI::App& command, SubmissionOptions& options);
 /// --at-frame, --delay-frames and --max-delay-frames.
 void add_timing_options(CLI::App& command, SubmissionOptions& options);
 
-using RequestSource = std::function<Result<std::vector<Request>>(const NameIndex&)>;
+/// The names lack the surface groups, which the client can add.
+using RequestSource = std::function<Result<std::vector<Request>>(NameIndex, const ClusterClient&)>;
 
 /// Sends one request or several cues, and prints one line per reply.
 [[nodiscard]] Result<ExitStatus> submit_requests(const SubmissionOptions& options,

@@ -2,10 +2,12 @@
 
 import http.client
 import json
+import os
 import signal
 import ssl
 import subprocess
 from contextlib import closing
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import jsonschema
@@ -43,6 +45,13 @@ def fetch_response(cluster, name, method, path, body=None):
         response = connection.getresponse()
         media_type, text = response.headers.get_content_type(), response.read().decode()
     return response.status, media_type, json.loads(text) if "json" in media_type else text
+
+
+def export_actions(cluster):
+    """Stops the cluster, and returns the actions of all its cues."""
+    cluster.end_nodes(list(cluster.processes), signal.SIGTERM)
+    lines = run_cuelock("export", "cues", cluster.directory).stdout.splitlines()
+    return [action for line in lines for action in json.loads(line)["actions"]]
 
 
 def validate_instance(instance, schema, description):
@@ -114,6 +123,30 @@ def test_transport_commands_move_the_playhead(cluster):
     assert (status["paused"], status["chase_armed"], status["refused_go"]) == (False, True, None)
 
 
+def test_cues_address_the_surface_groups_of_a_loaded_show(cluster):
+    text = """version = 1
+        surface_groups = [{ name = "right", surfaces = "surface-1" }]
+        lists = [{ name = "main" }]"""
+    status, reply = cluster.send_http_request("voter-0", "POST", "/v1/show", text)
+    assert status == 200, reply
+    assert "right" in fetch_response(cluster, "voter-0", "get", "/v1/show.toml")[2]
+    action = {"type": "stop", "surfaces": "right", "layer": 0}
+    run_command(cluster, "cue", "stop", "--surfaces", "right")
+    run_command(cluster, "cue", "--file", "-", stdin_text=json.dumps({"actions": [action]}))
+    assert [action["surfaces"] for action in export_actions(cluster)] == [["surface-1"]] * 2
+
+
+def test_only_the_control_thread_shares_the_priority_of_the_protocol(cluster):
+    process_id = cluster.processes["sink"].pid
+    policies = {
+        (task / "comm").read_text().strip(): os.sched_getscheduler(int(task.name))
+        for task in Path(f"/proc/{process_id}/task").iterdir()
+    }
+    assert policies["control"] == os.sched_getscheduler(process_id)
+    for name in ["status", "show", "events", "connections", "large-bodies"]:
+        assert policies[name] == os.SCHED_OTHER
+
+
 def test_sink_commands_and_panic_work_without_voters(cluster):
     cluster.end_nodes(cluster.voters, signal.SIGKILL)
     for command, exit_status, muted in [
@@ -165,9 +198,7 @@ def test_websocket_carries_requests_faders_and_events(cluster):
             return output and output["show_frame"] > reply["assigned_frame"]
 
         wait_until(is_presented, "the assigned frame at the output")
-    cluster.end_nodes(list(cluster.processes), signal.SIGTERM)
-    cues = map(json.loads, run_cuelock("export", "cues", cluster.directory).stdout.splitlines())
-    levels = [action["level"] for cue in cues for action in cue["actions"] if "level" in action]
+    levels = [action["level"] for action in export_actions(cluster) if "level" in action]
     assert len(levels) < 500 and levels[-1] == 0.25
 
 
