@@ -16,9 +16,16 @@ include(cmake/components.cmake)
 # A component depends only on components listed before it.
 foreach(component
     base model wire timeline cuelist storage clock feed consensus sequencer voter player sink
-    system parsing showfile media config runtime staging transfer web control daemon client verify report rehearsal cli)
+    system parsing showfile media config runtime staging transfer web control
+    adapter osc msc timecode
+    daemon client verify report rehearsal cli)
   add_subdirectory(src/${component})
 endforeach()
 add_subdirectory(sim)
 add_subdirectory(bench)
+if(CUELOCK_FUZZ)
+  add_subdirectory(fuzz)
+endif()
+add_executable(print_drop_frame_labels EXCLUDE_FROM_ALL tests/system/print_drop_frame_labels.cpp)
+target_link_libraries(print_drop_frame_labels PRIVATE cuelock_base)
 include(cmake/packaging.cmake)

@@ -64,7 +64,7 @@ struct AudioConfig {
   std::size_t channel_index = 0;
 };
 
-inline constexpr std::int64_t kMinSampleRate = 16'000;
+inline constexpr std::int64_t kMinSampleRate = 32'000;
 inline constexpr std::int64_t kMaxSampleRate = 192'000;
 inline constexpr std::size_t kMaxChannelCount = 64;
 

@@ -3,8 +3,11 @@
 #include "control/staged_media.h"
 #include "daemon/http_options.h"
 #include "daemon/sync_monitor.h"
+#include "msc/msc_inputs.h"
+#include "osc/osc_server.h"
 #include "runtime/file_disk.h"
 #include "runtime/scheduling.h"
+#include "timecode/timecode_readers.h"
 #include "voter/voter.h"
 
 namespace cuelock {
@@ -50,6 +53,10 @@ void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& l
                  {.on_input = loop.make_waker(),
                   .add_staged_media = [&](NameIndex& names) { add_staged_media(config, names); }});
   const HttpServer http(hub, make_http_options(config, node));
+  AdapterHost adapters(hub, config.control, node.host);
+  OscServer osc(adapters, node.osc_port);
+  open_msc_inputs(adapters);
+  const TimecodeReaders timecode_readers(adapters);
   const ControlThread control_thread(hub);
 
   SyncMonitor sync_monitor(config.get_budget_path(), disk);
@@ -63,6 +70,8 @@ void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& l
     sync_monitor.observe_disk();
     if (voter.has_failed()) throw std::runtime_error(disk.get_failure_message());
     name_reporter.report_changes(voter, hub);
+    if (const auto now = loop.get_context().now; const auto show_time = voter.get_show_time(now))
+      adapters.set_clock_offset(show_time->time_since_epoch() - now.time_since_epoch());
     const auto next_priority = voter.is_recovering() ? Priority::kNormal : Priority::kVoter;
     if (std::exchange(priority, next_priority) != next_priority) set_thread_priority(priority);
     hub.deliver_replies(voter.take_replies());

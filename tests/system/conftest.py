@@ -9,6 +9,7 @@ import pytest
 
 from harness import namespace, network
 from harness.cluster import BINARY, Cluster
+from harness.protocols import ControlledCluster
 from harness.scale import DEFAULT_SCALE, FULL_SCALE
 from harness.show import Show
 
@@ -83,3 +84,16 @@ def unstarted_show(request, cluster_directory, scale):
 def show(unstarted_show):
     unstarted_show.start_load()
     return unstarted_show
+
+
+@pytest.fixture
+def start_controlled_cluster(request, cluster_directory):
+    """A function that starts two surfaces, with the given `control` table and show."""
+
+    def start_cluster(control_table="", show_text=None, voter_count=1):
+        cluster = ControlledCluster(cluster_directory, 2, voter_count)
+        request.addfinalizer(cluster.close)
+        cluster.start_show(control_table, show_text)
+        return cluster
+
+    return start_cluster

@@ -1,0 +1,1 @@
+cuelock_add_component(adapter DEPENDS cuelock_control spdlog::spdlog)

@@ -1,0 +1,165 @@
+#include "adapter/adapter_host.h"
+
+#include "adapter/read_watch.h"
+#include "adapter/stream_reader.h"
+#include "control/reply_json.h"
+#include "system/address.h"
+
+namespace cuelock {
+namespace {
+
+constexpr std::size_t kMaxDatagramBytes = 65'536;
+/// Other sockets are served after this many.
+constexpr int kMaxDatagramsPerEvent = 32;
+
+Ipv4Address resolve_host(const std::string& host_name) {
+  const auto address = resolve_address(host_name, 0);
+  if (!address) throw std::runtime_error(address.error().message);
+  return Ipv4Address(ntohl(address->sin_addr.s_addr));
+}
+
+Command make_command(std::vector<TransportOperation> operations) {
+  if (operations.size() == 1 && operations.front().verb == TransportVerb::kActions)
+    return Cue{std::move(operations.front().actions)};
+  return TransportCommand{std::move(operations)};
+}
+
+std::string describe_command(const ConsoleCommand& command) {
+  if (command.muted) return *command.muted ? "mute" : "restore";
+  const auto& first = command.operations.front();
+  return fmt::format("{}{}{}", get_verb_name(first.verb), first.cue_number.empty() ? "" : " ",
+                     first.cue_number);
+}
+
+bool is_level(const Action& action) {
+  return action.type == ActionType::kLevel;
+}
+
+}  // namespace
+
+struct AdapterHost::DatagramPort {
+  DatagramPort(AdapterHost& host, SocketAddress address)
+      : socket(SOCK_DGRAM, address), watch(host.hub_, socket.get_descriptor(), [&host, this] {
+          host.receive_datagrams(*this);
+        }) {}
+
+  Socket socket;
+  std::vector<DatagramHandler> handlers;
+  ReadWatch watch;
+};
+
+struct AdapterHost::MidiPort {
+  MidiPort(ControlHub& hub, const std::filesystem::path& path)
+      : reader(hub, path, StreamReader::FileMode::kNewBytes,
+               [this](StreamReader& stream, bool) { return make_consumer(stream); }) {}
+
+  StreamReader::Consumer make_consumer(StreamReader& stream) {
+    return
+        [this, &stream, parser = MidiParser()](std::string_view bytes, LocalTime arrival) mutable {
+          for (auto& message : parser.parse_bytes(bytes)) {
+            stream.run_on_control_thread([this, arrival, message = std::move(message)] {
+              for (const auto& handler : handlers) handler(message, arrival);
+            });
+          }
+          return Result<>();
+        };
+  }
+
+  std::vector<MidiHandler> handlers;
+  StreamReader reader;
+};
+
+AdapterHost::AdapterHost(ControlHub& hub, const ControlConfig& config, const std::string& host_name)
+    : hub_(hub),
+      config_(config),
+      address_(resolve_host(host_name)),
+      receive_buffer_(kMaxDatagramBytes) {}
+
+AdapterHost::~AdapterHost() = default;
+
+const Socket& AdapterHost::listen_for_datagrams(const InputEndpoint& endpoint,
+                                                const DatagramHandler& handler) {
+  const auto add_handler = [&](Ipv4Address host) -> const Socket& {
+    const SocketAddress address{host, endpoint.port};
+    auto& port = datagram_ports_[address];
+    if (!port) port = std::make_unique<DatagramPort>(*this, address);
+    port->handlers.push_back(handler);
+    return port->socket;
+  };
+  // A socket that is bound to the host's address receives no broadcast.
+  if (endpoint.broadcast_address.value_or(address_) != address_)
+    add_handler(*endpoint.broadcast_address);
+  return add_handler(address_);
+}
+
+void AdapterHost::listen_for_midi(const std::filesystem::path& path, MidiHandler handler) {
+  auto& port = midi_ports_[path];
+  if (!port) port = std::make_unique<MidiPort>(hub_, path);
+  port->handlers.push_back(std::move(handler));
+}
+
+void AdapterHost::receive_datagrams(DatagramPort& port) {
+  for (int count = 0; count < kMaxDatagramsPerEvent; ++count) {
+    const auto datagram = port.socket.receive_bytes(receive_buffer_);
+    if (!datagram || datagram->bytes.empty()) return;
+    if (const auto console = admit_sender(datagram->sender.host)) {
+      for (const auto& handler : port.handlers) handler(*datagram, *console);
+    }
+  }
+}
+
+std::optional<std::string> AdapterHost::admit_sender(Ipv4Address address) {
+  auto console = config_.find_console(address);
+  if (!console) {
+    sender_log_.write_warning(
+        fmt::format("dropped input from {}, which is not in control.allowed_sources",
+                    format_ipv4_address(address)));
+  }
+  return console;
+}
+
+void AdapterHost::report_ignored_input(std::string_view protocol, std::string_view console,
+                                       std::string_view reason) {
+  input_log_.write_warning(fmt::format("ignored {} from {}: {}", protocol, console, reason));
+}
+
+Result<> AdapterHost::submit_command(ConsoleCommand command, const CommandOrigin& origin,
+                                     std::optional<LocalTime> due_time, ResultHandler on_result) {
+  if (command == ConsoleCommand()) return {};
+  const Rig& rig = hub_.get_names().get_rig();
+  Request request{.request_id = hub_.generate_request_id(origin.protocol),
+                  .console = origin.console};
+  auto on_reply = [this, on_result = std::move(on_result), request_id = request.request_id,
+                   console = origin.console,
+                   description = describe_command(command)](const Reply& reply) {
+    if (reply.status != ReplyStatus::kAcknowledged) {
+      failure_log_.write_warning(fmt::format(
+          "{} from {} was not acknowledged: {} request_id={}", description, console,
+          reply.status == ReplyStatus::kRefused ? get_reason_code(reply.reason) : "unconfirmed",
+          request_id));
+    }
+    if (on_result) on_result(request_id, reply);
+  };
+  if (command.muted) {
+    hub_.submit_mute(*command.muted, std::move(on_reply));
+    return {};
+  }
+
+  request.command = make_command(std::move(command.operations));
+  if (due_time) {
+    const auto offset = clock_offset_.load(std::memory_order_relaxed);
+    if (offset == Duration::min()) return make_error("this voter does not have the show time yet");
+    request.at_frame =
+        rig.frame_rate.get_frame_at(ShowTime(due_time->time_since_epoch() + offset)) + 1;
+  }
+  if (auto result = validate_request(request, rig); !result) return result;
+  const auto* cue = std::get_if<Cue>(&request.command);
+  if (cue != nullptr && !due_time && std::ranges::all_of(cue->actions, is_level)) {
+    for (const auto& action : cue->actions) hub_.submit_level(action);
+  } else {
+    hub_.submit_request(std::move(request), origin.arrival, std::move(on_reply));
+  }
+  return {};
+}
+
+}  // namespace cuelock

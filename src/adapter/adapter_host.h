@@ -1,0 +1,74 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "adapter/console_command.h"
+#include "adapter/midi_parser.h"
+#include "adapter/socket.h"
+#include "adapter/throttled_log.h"
+#include "control/control_hub.h"
+
+namespace cuelock {
+
+/// What the OSC, MSC and timecode adapters of one voter share: the filter on source addresses, the
+/// ports and MIDI devices, which can carry several protocols at once, and the way to the hub. It
+/// must outlive the ControlThread and, unless noted, is used on it or before it starts.
+class AdapterHost {
+ public:
+  using DatagramHandler = std::function<void(const ReceivedBytes&, const std::string& console)>;
+  using MidiHandler = std::function<void(const MidiMessage&, LocalTime arrival)>;
+  using ResultHandler = std::function<void(const std::string& request_id, const Reply&)>;
+
+  struct CommandOrigin {
+    /// The prefix of the request id.
+    std::string_view protocol;
+    std::string console;
+    LocalTime arrival;
+  };
+
+  /// `config` must outlive the host. Throws std::runtime_error if `host_name` does not resolve.
+  AdapterHost(ControlHub& hub, const ControlConfig& config, const std::string& host_name);
+  ~AdapterHost();
+
+  [[nodiscard]] ControlHub& get_hub() const { return hub_; }
+  [[nodiscard]] const ControlConfig& get_config() const { return config_; }
+  [[nodiscard]] Ipv4Address get_address() const { return address_; }
+
+  /// Returns the socket on this voter's own address. Throws std::system_error if it cannot bind.
+  const Socket& listen_for_datagrams(const InputEndpoint& endpoint, const DatagramHandler& handler);
+  void listen_for_midi(const std::filesystem::path& path, MidiHandler handler);
+  /// The console at `address`. If that is not allowed, it logs a warning and returns nothing.
+  [[nodiscard]] std::optional<std::string> admit_sender(Ipv4Address address);
+  void report_ignored_input(std::string_view protocol, std::string_view console,
+                            std::string_view reason);
+
+  /// Validates and submits `command`, to run on the first frame from `due_time` or else at once.
+  /// Any reply but an acknowledgement is logged. Faders and an empty command get no reply.
+  [[nodiscard]] Result<> submit_command(ConsoleCommand command, const CommandOrigin& origin,
+                                        std::optional<LocalTime> due_time = {},
+                                        ResultHandler on_result = {});
+
+  /// For the protocol thread: the show time minus the local time.
+  void set_clock_offset(Duration offset) { clock_offset_.store(offset, std::memory_order_relaxed); }
+
+ private:
+  struct DatagramPort;
+  struct MidiPort;
+
+  void receive_datagrams(DatagramPort& port);
+
+  ControlHub& hub_;
+  const ControlConfig& config_;
+  Ipv4Address address_;
+  std::atomic<Duration> clock_offset_{Duration::min()};
+  std::vector<char> receive_buffer_;
+  // Separate, so that a flood of one kind cannot hide the others.
+  ThrottledLog sender_log_;
+  ThrottledLog input_log_;
+  ThrottledLog failure_log_;
+  std::map<SocketAddress, std::unique_ptr<DatagramPort>> datagram_ports_;
+  std::map<std::filesystem::path, std::unique_ptr<MidiPort>> midi_ports_;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "base/time.h"
+#include "config/control_config.h"
+#include "system/file_descriptor.h"
+
+namespace cuelock {
+
+struct SocketAddress {
+  Ipv4Address host;
+  std::uint16_t port = 0;
+  auto operator<=>(const SocketAddress&) const = default;
+};
+
+struct ReceivedBytes {
+  /// On a TCP connection, empty bytes denote its end.
+  std::string_view bytes;
+  /// When the kernel received them.
+  LocalTime arrival;
+  SocketAddress sender;  ///< UDP
+};
+
+/// A non-blocking UDP socket, TCP listener or TCP connection.
+class Socket {
+ public:
+  /// `type` is SOCK_DGRAM or SOCK_STREAM. Throws std::system_error if `address` cannot be bound.
+  Socket(int type, SocketAddress address);
+
+  /// Returns the connection and its peer.
+  [[nodiscard]] std::optional<std::pair<Socket, SocketAddress>> accept_connection();
+  /// Returns a view of `buffer`, or nothing if no input is waiting.
+  [[nodiscard]] std::optional<ReceivedBytes> receive_bytes(std::span<char> buffer);
+  /// Returns the number of bytes that the kernel took. UDP needs `recipient`.
+  std::size_t send_bytes(std::string_view bytes, SocketAddress recipient = {}) const;
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+
+ private:
+  Socket(FileDescriptor descriptor, LocalTime last_arrival)
+      : descriptor_(std::move(descriptor)), last_arrival_(last_arrival) {}
+
+  FileDescriptor descriptor_;
+  LocalTime last_arrival_;
+};
+
+}  // namespace cuelock

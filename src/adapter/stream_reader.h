@@ -1,0 +1,54 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <thread>
+
+#include "control/control_hub.h"
+#include "media/background.h"
+
+namespace cuelock {
+
+/// Reads a device node, a FIFO or a regular file on its own thread, because opening a device and
+/// reading a disk can block. It opens the path again whenever the stream ends.
+class StreamReader {
+ public:
+  /// How a regular file is read.
+  enum class FileMode : std::uint8_t {
+    kWholeFile,
+    /// Skips what the file holds when the voter starts, so that a restart repeats no command.
+    kNewBytes,
+  };
+  /// Runs on the reader's thread. After an error, the rest of the stream is discarded.
+  using Consumer = std::function<Result<>(std::string_view bytes, LocalTime arrival)>;
+  /// Runs on the reader's thread each time that the path has been opened.
+  using ConsumerFactory = std::function<Consumer(StreamReader&, bool is_regular_file)>;
+
+  StreamReader(ControlHub& hub, std::filesystem::path path, FileMode file_mode,
+               ConsumerFactory make_consumer);
+  /// The control thread must have stopped.
+  ~StreamReader();
+
+  // For consumers. Both return early when the reader is being destroyed.
+
+  /// Returns when `task` has run, so at most one is queued.
+  void run_on_control_thread(std::function<void()> task);
+  void sleep_until(LocalTime time) const;
+
+ private:
+  void read_streams();
+  /// Returns at the end of the stream, with the `errno` value that ended it or 0.
+  int read_stream(const FileDescriptor& stream, bool is_regular_file);
+  [[nodiscard]] bool is_replaced_or_truncated(const FileDescriptor& file) const;
+
+  ControlHub& hub_;
+  const std::filesystem::path path_;
+  const ConsumerFactory make_consumer_;
+  /// The size of the file that FileMode::kNewBytes skips.
+  std::uintmax_t initial_offset_ = 0;
+  StopSignal stop_;
+  Notifier task_done_;
+  std::thread thread_;
+};
+
+}  // namespace cuelock

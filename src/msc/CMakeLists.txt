@@ -1,0 +1,1 @@
+cuelock_add_component(msc DEPENDS cuelock_adapter)

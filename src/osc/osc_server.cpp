@@ -1,0 +1,157 @@
+#include "osc/osc_server.h"
+
+#include <boost/json/serialize.hpp>
+
+#include "control/reply_json.h"
+#include "system/clock.h"
+
+namespace cuelock {
+namespace {
+
+using enum OscSessionMessage::Type;
+
+OscMessage make_reply(const std::string& address, bool succeeded, boost::json::value data) {
+  const boost::json::object json{
+      {"address", address}, {"status", succeeded ? "ok" : "error"}, {"data", std::move(data)}};
+  return {"/reply" + address, {boost::json::serialize(json)}};
+}
+
+bool names_asset(const OscMessage& message) {
+  return message.address.ends_with("/play") || message.address.ends_with("/loop");
+}
+
+}  // namespace
+
+OscServer::OscServer(AdapterHost& host, std::uint16_t port)
+    : host_(host),
+      udp_socket_(host.listen_for_datagrams({.port = port},
+                                            [this](const auto& datagram, const auto& console) {
+                                              handle_packet({console, datagram.sender},
+                                                            datagram.bytes, datagram.arrival);
+                                            })),
+      tcp_listener_(host, port, std::bind_front(&OscServer::handle_packet, this)) {}
+
+void OscServer::handle_packet(const OscPeer& peer, std::string_view packet, LocalTime arrival) {
+  expire_sessions();
+  if (auto* session = find_session(peer)) session->last_input_time = arrival;
+  const auto messages = decode_osc_packet(packet);
+  if (!messages) return host_.report_ignored_input("OSC", peer.console, messages.error().message);
+  auto translation = translate_messages(*messages, arrival);
+  if (!translation && std::ranges::any_of(*messages, names_asset) &&
+      host_.get_hub().reload_media_names()) {
+    translation = translate_messages(*messages, arrival);
+  }
+  if (!translation) return reject_input(peer, messages->front().address, translation.error());
+  for (const auto& message : translation->session_messages) handle_session_message(peer, message);
+  for (auto& batch : translation->batches) submit_batch(peer, std::move(batch), arrival);
+}
+
+Result<OscTranslation> OscServer::translate_messages(const std::vector<OscMessage>& messages,
+                                                     LocalTime arrival) {
+  const auto& hub = host_.get_hub();
+  const auto wall_time = std::chrono::system_clock::now() - (read_monotonic_clock() - arrival);
+  return translate_osc_messages(messages, *hub.get_show(), hub.get_names(), wall_time);
+}
+
+void OscServer::submit_batch(const OscPeer& peer, OscBatch batch, LocalTime arrival) {
+  const Rig& rig = host_.get_hub().get_rig();
+  // An immediate cue already gets the earliest frame that is possible.
+  std::optional<LocalTime> due_time;
+  if (batch.delay > (rig.lead_frames - 1) * rig.frame_rate.get_period())
+    due_time = arrival + batch.delay;
+  const auto result = host_.submit_command(
+      std::move(batch.command), {"osc", peer.console, arrival}, due_time,
+      [this, &rig, peer, address = batch.address](const std::string& request_id,
+                                                  const Reply& reply) {
+        const bool succeeded = reply.status == ReplyStatus::kAcknowledged;
+        const auto* session = find_session(peer);
+        if (!succeeded || (session != nullptr && session->always_reply))
+          send_message(peer, make_reply(address, succeeded, encode_reply(request_id, reply, rig)));
+      });
+  if (!result) reject_input(peer, batch.address, result.error());
+}
+
+void OscServer::handle_session_message(const OscPeer& peer, const OscSessionMessage& message) {
+  switch (message.type) {
+    case kThump:
+      return send_message(peer, make_reply(message.address, true, "thump"));
+    case kVersion:
+      return send_message(peer, make_reply(message.address, true, CUELOCK_VERSION));
+    case kConnect:
+      return send_message(peer, make_reply(message.address, true, "ok"));
+    case kDisconnect:
+      if (const auto* session = find_session(peer))
+        sessions_.erase(sessions_.begin() + (session - sessions_.data()));
+      return;
+    default:
+      return change_setting(peer, message);
+  }
+}
+
+void OscServer::change_setting(const OscPeer& peer, const OscSessionMessage& message) {
+  auto* session = find_session(peer);
+  if (session == nullptr) {
+    if (sessions_.size() == kMaxOscSessionCount) {
+      return reject_input(
+          peer, message.address,
+          {fmt::format("this voter already has {} OSC sessions", kMaxOscSessionCount)});
+    }
+    session = &sessions_.emplace_back(
+        Session{peer, read_monotonic_clock(), host_.get_config().osc_reply_port});
+  }
+  if (message.type == kReplyPort) session->reply_port = message.value;
+  if (message.type == kAlwaysReply) session->always_reply = message.value != 0;
+  if (message.type != kUpdates) return;
+
+  session->peer = peer;
+  session->feedback = message.value != 0 ? std::optional(FeedbackTracker()) : std::nullopt;
+  if (!subscription_)
+    subscription_ =
+        host_.get_hub().subscribe([this](const auto& update) { send_feedback(update->status); });
+}
+
+void OscServer::send_feedback(const ClusterStatus& status) {
+  expire_sessions();
+  const auto values =
+      list_feedback_values(status, host_.get_hub().get_node(), host_.get_hub().get_rig());
+  bool has_subscriber = false;
+  for (auto& session : sessions_) {
+    if (!session.feedback) continue;
+    has_subscriber = true;
+    for (const auto& message : session.feedback->select_messages(values))
+      send_message(session.peer, message);
+  }
+  if (!has_subscriber) subscription_.reset();
+}
+
+OscServer::Session* OscServer::find_session(const OscPeer& peer) {
+  const auto found = std::ranges::find_if(sessions_, [&](const Session& session) {
+    return session.peer.address.host == peer.address.host &&
+           session.peer.connection_id == peer.connection_id;
+  });
+  return found == sessions_.end() ? nullptr : &*found;
+}
+
+void OscServer::expire_sessions() {
+  std::erase_if(sessions_, [&, now = read_monotonic_clock()](const Session& session) {
+    const auto id = session.peer.connection_id;
+    return id != 0 ? !tcp_listener_.is_connected(id)
+                   : now - session.last_input_time > kOscSessionTimeout;
+  });
+}
+
+void OscServer::reject_input(const OscPeer& peer, const std::string& address, const Error& error) {
+  host_.report_ignored_input("OSC", peer.console, error.message);
+  send_message(peer,
+               make_reply(address, false, encode_refusal("invalid_request", error.message, true)));
+}
+
+void OscServer::send_message(const OscPeer& peer, const OscMessage& message) {
+  const auto packet = encode_osc_message(message);
+  if (peer.connection_id != 0) return tcp_listener_.send_packet(peer.connection_id, packet);
+  const auto* session = find_session(peer);
+  const auto port = session != nullptr ? session->reply_port : host_.get_config().osc_reply_port;
+  udp_socket_.send_bytes(packet, {peer.address.host, port != 0 ? port : peer.address.port});
+}
+
+}  // namespace cuelock

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "osc/osc_feedback.h"
+#include "osc/osc_tcp_listener.h"
+#include "osc/osc_translator.h"
+
+namespace cuelock {
+
+/// Clients that have changed a setting. A further one is refused.
+inline constexpr std::size_t kMaxOscSessionCount = 32;
+/// A UDP session ends this long after the last packet from its host, as in QLab.
+inline constexpr Duration kOscSessionTimeout = 61s;
+
+/// Serves OSC on one UDP and TCP port of a voter.
+class OscServer {
+ public:
+  /// Throws std::system_error if `port` cannot be bound.
+  OscServer(AdapterHost& host, std::uint16_t port);
+
+ private:
+  /// The settings of one TCP connection or, because many senders use a new port for each message,
+  /// of all the UDP ports of one host.
+  struct Session {
+    OscPeer peer;
+    LocalTime last_input_time;
+    std::uint16_t reply_port = 0;
+    bool always_reply = false;
+    std::optional<FeedbackTracker> feedback;
+  };
+
+  void handle_packet(const OscPeer& peer, std::string_view packet, LocalTime arrival);
+  [[nodiscard]] Result<OscTranslation> translate_messages(const std::vector<OscMessage>& messages,
+                                                          LocalTime arrival);
+  void submit_batch(const OscPeer& peer, OscBatch batch, LocalTime arrival);
+  void handle_session_message(const OscPeer& peer, const OscSessionMessage& message);
+  void change_setting(const OscPeer& peer, const OscSessionMessage& message);
+  void send_feedback(const ClusterStatus& status);
+
+  [[nodiscard]] Session* find_session(const OscPeer& peer);
+  void expire_sessions();
+  void reject_input(const OscPeer& peer, const std::string& address, const Error& error);
+  void send_message(const OscPeer& peer, const OscMessage& message);
+
+  AdapterHost& host_;
+  const Socket& udp_socket_;
+  OscTcpListener tcp_listener_;
+  std::vector<Session> sessions_;
+  /// Set while a session has feedback.
+  Subscription subscription_;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,84 @@
+#include "osc/osc_tcp_listener.h"
+
+#include "osc/osc_framer.h"
+#include "system/clock.h"
+
+namespace cuelock {
+
+struct OscTcpListener::Connection {
+  Connection(OscTcpListener& listener, Socket connected_socket, OscPeer connected_peer)
+      : socket(std::move(connected_socket)),
+        peer(std::move(connected_peer)),
+        watch(listener.host_.get_hub(), socket.get_descriptor(),
+              [&listener, this] { listener.receive_packets(*this); }) {}
+
+  /// Returns whether all has been sent.
+  bool flush_output() {
+    if (!unsent_bytes.empty()) unsent_bytes.erase(0, socket.send_bytes(unsent_bytes));
+    return unsent_bytes.empty();
+  }
+
+  Socket socket;
+  OscPeer peer;
+  OscFramer framer;
+  /// The rest of at most one packet.
+  std::string unsent_bytes;
+  LocalTime last_input_time = read_monotonic_clock();
+  ReadWatch watch;
+};
+
+OscTcpListener::OscTcpListener(AdapterHost& host, std::uint16_t port, PacketHandler on_packet)
+    : host_(host),
+      on_packet_(std::move(on_packet)),
+      listener_(SOCK_STREAM, {host.get_address(), port}),
+      watch_(host.get_hub(), listener_.get_descriptor(), [this] { accept_connection(); }) {}
+
+OscTcpListener::~OscTcpListener() = default;
+
+void OscTcpListener::send_packet(std::uint64_t connection_id, std::string_view packet) {
+  const auto found = connections_.find(connection_id);
+  if (found == connections_.end() || !found->second->flush_output()) return;
+  auto& connection = *found->second;
+  connection.unsent_bytes = connection.framer.frame_packet(packet);
+  connection.flush_output();
+}
+
+void OscTcpListener::accept_connection() {
+  auto accepted = listener_.accept_connection();
+  if (!accepted) return;
+  auto& [socket, address] = *accepted;
+  const auto console = host_.admit_sender(address.host);
+  if (!console) return;
+  if (connections_.size() == kMaxOscConnectionCount) evict_connection();
+  const auto id = ++last_connection_id_;
+  connections_[id] =
+      std::make_unique<Connection>(*this, std::move(socket), OscPeer{*console, address, id});
+}
+
+/// Closes the least recently used connection of the host that has the most, so a panel that leaks
+/// connections displaces only its own.
+void OscTcpListener::evict_connection() {
+  std::map<Ipv4Address, int> connection_counts;
+  for (const auto& [id, connection] : connections_)
+    ++connection_counts[connection->peer.address.host];
+  connections_.erase(std::ranges::min_element(connections_, {}, [&](const auto& entry) {
+    return std::pair(-connection_counts[entry.second->peer.address.host],
+                     entry.second->last_input_time);
+  }));
+}
+
+void OscTcpListener::receive_packets(Connection& connection) {
+  constexpr std::size_t kMaxBytesPerEvent = 4096;
+  std::array<char, kMaxBytesPerEvent> buffer{};
+  const auto input = connection.socket.receive_bytes(buffer);
+  if (!input) return;
+  connection.last_input_time = input->arrival;
+  const auto result = connection.framer.read_packets(input->bytes, [&](std::string_view packet) {
+    on_packet_(connection.peer, packet, input->arrival);
+  });
+  if (!result) host_.report_ignored_input("OSC", connection.peer.console, result.error().message);
+  if (!result || input->bytes.empty())
+    connections_.erase(connections_.find(connection.peer.connection_id));
+}
+
+}  // namespace cuelock

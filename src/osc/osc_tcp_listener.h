@@ -1,0 +1,49 @@
+#pragma once
+
+#include "adapter/adapter_host.h"
+#include "adapter/read_watch.h"
+
+namespace cuelock {
+
+inline constexpr std::size_t kMaxOscConnectionCount = 32;
+
+/// Where a packet came from, and where its replies go.
+struct OscPeer {
+  std::string console;
+  SocketAddress address;
+  /// 0 for UDP. An id is never reused.
+  std::uint64_t connection_id = 0;
+};
+
+/// The TCP connections of the OSC server.
+class OscTcpListener {
+ public:
+  using PacketHandler =
+      std::function<void(const OscPeer&, std::string_view packet, LocalTime arrival)>;
+
+  OscTcpListener(AdapterHost& host, std::uint16_t port, PacketHandler on_packet);
+  ~OscTcpListener();
+
+  /// Drops `packet` if the connection is closed or its socket buffer is full. Many consoles never
+  /// read, and closing their connection or pausing its input would lose a GO.
+  void send_packet(std::uint64_t connection_id, std::string_view packet);
+  [[nodiscard]] bool is_connected(std::uint64_t connection_id) const {
+    return connections_.contains(connection_id);
+  }
+
+ private:
+  struct Connection;
+
+  void accept_connection();
+  void evict_connection();
+  void receive_packets(Connection& connection);
+
+  AdapterHost& host_;
+  PacketHandler on_packet_;
+  Socket listener_;
+  ReadWatch watch_;
+  std::uint64_t last_connection_id_ = 0;
+  std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;
+};
+
+}  // namespace cuelock

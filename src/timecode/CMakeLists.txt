@@ -1,0 +1,1 @@
+cuelock_add_component(timecode DEPENDS cuelock_adapter PkgConfig::ltc)

@@ -1,0 +1,88 @@
+#include "timecode/timecode_readers.h"
+
+#include "adapter/stream_reader.h"
+#include "timecode/artnet_codec.h"
+#include "timecode/ltc_decoder.h"
+#include "timecode/mtc_decoder.h"
+
+namespace cuelock {
+
+class TimecodeReaders::Reader {
+ public:
+  Reader(AdapterHost& host, const TimecodeReaderConfig& config) : host_(host), config_(config) {
+    switch (config.protocol) {
+      case TimecodeProtocol::kArtNet:
+        host.listen_for_datagrams(config.endpoint, std::bind_front(&Reader::handle_artnet, this));
+        break;
+      case TimecodeProtocol::kMtc:
+        host.listen_for_midi(config.endpoint.path, std::bind_front(&Reader::handle_midi, this));
+        break;
+      case TimecodeProtocol::kLtc:
+        audio_reader_.emplace(host.get_hub(), config.endpoint.path,
+                              StreamReader::FileMode::kWholeFile,
+                              std::bind_front(&Reader::make_ltc_consumer, this));
+    }
+  }
+
+ private:
+  void handle_artnet(const ReceivedBytes& datagram, const std::string& console) {
+    // The frames of two generators would never be consistent, so one is followed until it is
+    // silent.
+    constexpr Duration kSenderTimeout = 200ms;
+    const auto timecode = decode_artnet_timecode(datagram.bytes, config_.stream_id);
+    if (!timecode) return host_.report_ignored_input("Art-Net", console, timecode.error().message);
+    if (!*timecode ||
+        (datagram.sender.host != sender_ && datagram.arrival - sender_time_ < kSenderTimeout))
+      return;
+    sender_ = datagram.sender.host;
+    sender_time_ = datagram.arrival;
+    submit_frame(**timecode, datagram.arrival);
+  }
+
+  void handle_midi(const MidiMessage& message, LocalTime arrival) {
+    for (const auto& [timecode, start, rolling] : mtc_decoder_.decode_message(message, arrival))
+      submit_frame(timecode, start, rolling);
+  }
+
+  StreamReader::Consumer make_ltc_consumer(StreamReader& stream, bool is_regular_file) {
+    return [this, &stream, is_regular_file, decoder = std::make_shared<LtcDecoder>(config_.audio),
+            first_sample_time = kDistantFuture](std::string_view bytes,
+                                                LocalTime arrival) mutable -> Result<> {
+      const auto frames = decoder->decode_bytes(bytes);
+      if (!frames) return tl::unexpected(frames.error());
+      // A file starts to play when it is first read. A stream's last sample has just been captured,
+      // so none of the sleeps below delays it.
+      first_sample_time = is_regular_file ? std::min(first_sample_time, arrival)
+                                          : arrival - decoder->get_position();
+      for (const auto& frame : *frames) {
+        const auto start = first_sample_time + frame.start;
+        stream.sleep_until(start);
+        stream.run_on_control_thread([this, frame, start] { submit_frame(frame.timecode, start); });
+      }
+      stream.sleep_until(first_sample_time + decoder->get_position());
+      return {};
+    };
+  }
+
+  void submit_frame(Timecode timecode, LocalTime start, bool rolling = true) {
+    host_.get_hub().submit_timecode({config_.source, config_.rank, timecode, rolling}, start);
+  }
+
+  AdapterHost& host_;
+  const TimecodeReaderConfig& config_;
+  MtcDecoder mtc_decoder_;
+  /// Of the last Art-Net frame.
+  Ipv4Address sender_;
+  LocalTime sender_time_ = kDistantPast;
+  std::optional<StreamReader> audio_reader_;
+};
+
+TimecodeReaders::TimecodeReaders(AdapterHost& host) {
+  for (const auto& config : host.get_config().timecode_readers) {
+    if (config.endpoint.voter == host.get_hub().get_node()) readers_.emplace_back(host, config);
+  }
+}
+
+TimecodeReaders::~TimecodeReaders() = default;
+
+}  // namespace cuelock

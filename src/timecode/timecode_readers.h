@@ -1,0 +1,21 @@
+#pragma once
+
+#include <list>
+
+#include "adapter/adapter_host.h"
+
+namespace cuelock {
+
+/// Runs the timecode readers that are configured for one voter. It must outlive the ControlThread.
+class TimecodeReaders {
+ public:
+  /// Throws std::system_error if a port cannot be bound.
+  explicit TimecodeReaders(AdapterHost& host);
+  ~TimecodeReaders();
+
+ private:
+  class Reader;
+  std::list<Reader> readers_;
+};
+
+}  // namespace cuelock
