@@ -44,6 +44,46 @@ A wrong guess: page faults from `malloc` returning memory between bursts. Raisin
 thresholds left the array at 1.02 ms. The profile of the server's thread is flat; its largest entry
 is `malloc`, at 5%.
 
+## Second pass
+
+The conclusion above that a faster decoder could save only a part of 0.12 ms was wrong. That figure
+was for parsing alone, with warm caches. After 5 ms of idle time, parsing and decoding took 0.52 ms.
+
+[experiments/http-stages.patch](experiments/http-stages.patch) times each stage by itself on the same
+200 cues. Times are in µs: the p50 of 60 samples, in each of three alternating runs.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Decode from simdjson's tape with one reused parser; its parsing takes 53 to 67 | 469, 520, 573 | 273, 298, 293 |
+| Compare each surface name with the successor of the previous one before hashing it | 273, 298, 293 | 241, 269, 257 |
+| Append the results to one string, with no DOM | 215, 218, 274 | 32, 29, 27 |
+| Store only the header fields that the server uses, for 200 requests | 121, 105, 134 | 45, 96, 90 |
+
+There is still one decoder. simdjson does not say where a syntax error is, so Boost.JSON parses a
+rejected body again for the line and column. simdjson's on-demand interface was not tried: the tape
+is a fifth of the remaining time, and a body must be valid to its end before any of its cues runs.
+
+The whole server, in ms, as the median of the three runs' p50. Unlike above, the client does not
+parse the replies.
+
+| Workload | In, before | In, after | Out, before | Out, after |
+| --- | --- | --- | --- | --- |
+| 1 cue | 0.27 | 0.30 | 0.16 | 0.16 |
+| 200 cues, one array | 0.78 | 0.58 | 0.36 | 0.20 |
+| 200 cues, pipelined | 1.34 | 0.85 | 0.59 | 0.41 |
+| 200 cues, 200 connections | 2.38 | 2.36 | 2.77 | 2.72 |
+| 2,000 cues, one array | 5.69 | 3.46 | 2.94 | 0.88 |
+
+An array of 200 now costs 0.32 ms more than one cue, in and out together; it cost 0.71 ms more. With
+200 connections nothing changed: the client's own 200 sends take 2.28 ms, and the server needs as
+many for the replies. At 20,000 cues a second in a 48-surface cluster, the control threads used 5 µs
+of CPU time per cue, the kernel's included.
+
+Tried and dropped:
+
+- Forcing the field readers inline and not zeroing their key table: 217 and 234 µs became 210 and 225.
+- Reserving the vector of attempts: no change beyond the noise.
+
 ## Connection limits
 
 One limit for all connections fails either way. If a full server refuses new connections, idle ones
@@ -54,7 +94,7 @@ least-recently-used list, and no idle timeout is needed.
 ## Client
 
 The kernel accepts connections for a stopped voter, so a cue sent to it would wait for the whole
-2.5 s timeout. The client therefore requests the status first, with a 0.5 s timeout. With voter-0
+2.5 s timeout. The client therefore sends a `GET` first, with a 0.5 s timeout. With voter-0
 stopped, `cuelock cue` took 0.52 s.
 
 `cuelock status` first fell back to the first voter that answered. With one voter admitted, one
