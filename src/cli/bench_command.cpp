@@ -151,6 +151,8 @@ void add_bench_command(CLI::App& program) {
       .add_option("--bursts", rehearsal.burst_count,
                   "Number of bursts, single cues or trials (default: per scenario)")
       ->check(CLI::Range(std::size_t{1}, kMaxBurstCount));
+  add_count_option(command, "--show-cues", rehearsal.show_cue_count,
+                   "Length of the sheet in show_load", kMaxCueCount);
   add_count_option(command, "--history-cues", rehearsal.history_cue_count,
                    "Length of the history in standby_catch_up", kMaxCueCount);
   command

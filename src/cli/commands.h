@@ -21,6 +21,7 @@ void add_transport_commands(CLI::App& program);
 void add_sink_commands(CLI::App& program);
 void add_cancel_command(CLI::App& program);
 void add_surface_command(CLI::App& program);
+void add_show_command(CLI::App& program);
 void add_media_command(CLI::App& program);
 void add_recover_command(CLI::App& program);
 

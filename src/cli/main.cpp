@@ -29,6 +29,7 @@ ExitStatus run_program(int argument_count, char** arguments) {
   add_sink_commands(program);
   add_cancel_command(program);
   add_surface_command(program);
+  add_show_command(program);
   add_media_command(program);
   add_recover_command(program);
 

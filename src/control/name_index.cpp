@@ -33,6 +33,9 @@ void NameIndex::add_media_version(MediaVersion version, const std::vector<Asset>
       merged = asset;
     }
     merged.frame_count = std::max(merged.frame_count, asset.frame_count);
+    // A show file is resolved against the rig, so a name must have only its newest index there.
+    if (const auto stale = find_asset(asset.name); stale && stale != id)
+      rig_.assets[stale->value].name.clear();
     assets_[asset.name] = id;
   }
 }

@@ -45,8 +45,8 @@ const auto& TableReader::get_node(std::string_view key, std::string_view type_na
 }
 
 void TableReader::reject_unknown_keys(const std::vector<std::string_view>& known_keys) const {
-  for (const std::string& key : list_keys()) {
-    if (std::ranges::find(known_keys, key) != known_keys.end()) continue;
+  for (const auto& [key, value] : *table_) {
+    if (std::ranges::find(known_keys, key.str()) != known_keys.end()) continue;
     reject_key(key, fmt::format("is not a known key; expected {}", fmt::join(known_keys, ", ")));
   }
 }

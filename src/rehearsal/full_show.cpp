@@ -168,7 +168,7 @@ void FullShow::wait_for_recovery() {
 void FullShow::add_verifier_figures(RehearsalResult& result) const {
   const auto& config = rehearsal_.get_cluster().get_config();
   rehearsal_.get_progress().print_event("Measuring `cuelock verify`");
-  const auto usage = measure_verifier(config.directory);
+  const auto usage = measure_command(config.directory, {"verify", config.directory});
   if (!usage.succeeded) result.missing_evidence.emplace_back("exit status 0 of `cuelock verify`");
   const auto recorded_time = result.report.ticks.tick_count * config.rig.frame_rate.get_period();
   result.add_figures({make_figure("verify_speedup", recorded_time / usage.elapsed_time),

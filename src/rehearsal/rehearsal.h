@@ -33,6 +33,7 @@ struct RehearsalOptions {
   std::optional<std::size_t> burst_count;
   std::size_t burst_size = 200;
   std::size_t history_cue_count = 8000;
+  std::size_t show_cue_count = 30'000;
   /// Override the defaults of each scenario. The rate is in cues per second.
   std::optional<std::int64_t> duration_seconds;
   std::optional<std::int64_t> cue_rate;

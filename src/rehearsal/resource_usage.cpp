@@ -105,10 +105,12 @@ void MemoryTrend::add_sample(std::string_view time_name) {
   }
 }
 
-VerifierUsage measure_verifier(const std::filesystem::path& cluster_directory) {
+CommandUsage measure_command(const std::filesystem::path& cluster_directory,
+                             std::vector<std::string> arguments) {
+  const auto log_path = cluster_directory / "logs" / (arguments.front() + ".log");
+  arguments.insert(arguments.begin(), "/proc/self/exe");
   const auto start = read_monotonic_clock();
-  const auto pid = spawn_process({.arguments = {"/proc/self/exe", "verify", cluster_directory},
-                                  .output_path = cluster_directory / "logs/verify.log"});
+  const auto pid = spawn_process({.arguments = std::move(arguments), .output_path = log_path});
   std::int64_t peak_rss_kb = 0;
   int wait_status = 0;
   while (check_system_call(::waitpid(pid, &wait_status, WNOHANG), "waitpid") == 0) {

@@ -47,14 +47,15 @@ class MemoryTrend {
   std::vector<Figure> figures_;
 };
 
-struct VerifierUsage {
+struct CommandUsage {
   bool succeeded = false;
   Duration elapsed_time{};
   std::int64_t peak_rss_kb = 0;
 };
 
-/// Runs `cuelock verify` on a stopped cluster, with its output in logs/verify.log.
-[[nodiscard]] VerifierUsage measure_verifier(const std::filesystem::path& cluster_directory);
+/// Runs cuelock with `arguments`, and appends its output to logs/<first argument>.log.
+[[nodiscard]] CommandUsage measure_command(const std::filesystem::path& cluster_directory,
+                                           std::vector<std::string> arguments);
 
 /// Measures the CPU share of a role, such as the leader, whose process can change.
 class CpuMeter {

@@ -23,6 +23,9 @@ enum class LeaderFault : std::uint8_t { kKill, kPause, kIsolation };
 // full_show.cpp
 [[nodiscard]] RehearsalResult run_full_show(Rehearsal& rehearsal);
 
+// show_scenario.cpp
+[[nodiscard]] RehearsalResult run_show_load(Rehearsal& rehearsal);
+
 // standby_scenarios.cpp
 [[nodiscard]] RehearsalResult run_standby_catch_up(Rehearsal& rehearsal);
 [[nodiscard]] RehearsalResult run_standby_restart_all(Rehearsal& rehearsal);

@@ -1,0 +1,183 @@
+#include <boost/json/serialize.hpp>
+
+#include "cli/commands.h"
+#include "client/cluster_client.h"
+#include "client/report_format.h"
+#include "control/reply_json.h"
+#include "control/staged_media.h"
+#include "showfile/cue_sheet.h"
+#include "showfile/show_file.h"
+#include "system/files.h"
+#include "system/system_call.h"
+
+namespace cuelock {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct ShowArguments {
+  fs::path directory;
+  fs::path input_path;
+  bool json = false;
+  fs::path output_path;
+  bool force = false;
+  fs::path base_path;
+  std::optional<std::string> timecode_rate;
+  ImportOptions import_options;
+};
+
+using ShowHandler = Result<ExitStatus> (*)(const ShowArguments&, const ClusterConfig&);
+
+fs::path get_show_path(const ShowArguments& arguments) {
+  return arguments.input_path.empty() ? arguments.directory / kShowFileName : arguments.input_path;
+}
+
+Result<Show> read_show_file(const fs::path& path, const ClusterConfig& config) {
+  return read_file(path, kMaxShowFileBytes).and_then([&](const std::string& text) {
+    return parse_show(text, load_name_index(config).get_rig(), path.string());
+  });
+}
+
+Result<ExitStatus> write_output(const ShowArguments& arguments, std::string_view text) {
+  if (arguments.output_path.empty()) {
+    fmt::print("{}", text);
+    check_system_call(std::fflush(stdout), "cannot write to standard output");
+  } else if (!arguments.force && fs::exists(fs::symlink_status(arguments.output_path))) {
+    return make_error("{} exists; pass --force to replace it", arguments.output_path.string());
+  } else if (fs::exists(arguments.output_path) && !fs::is_regular_file(arguments.output_path)) {
+    return make_error("{} is not a regular file", arguments.output_path.string());
+  } else {
+    write_file(fs::weakly_canonical(arguments.output_path), text);
+  }
+  return ExitStatus::kSuccess;
+}
+
+ExitStatus print_summary(const Show& show, bool json) {
+  std::size_t cue_count = 0;
+  std::size_t action_count = 0;
+  for (const CueList& list : show.lists) {
+    cue_count += list.cues.size();
+    for (const ShowCue& cue : list.cues) action_count += cue.actions.size();
+  }
+  if (json) {
+    const boost::json::object summary{{"name", show.name},
+                                      {"list_count", show.lists.size()},
+                                      {"cue_count", cue_count},
+                                      {"action_count", action_count}};
+    fmt::print("{}\n", serialize(summary));
+  } else {
+    fmt::print("The show is valid (lists: {}, cues: {}, actions: {}).\n", show.lists.size(),
+               cue_count, action_count);
+  }
+  return ExitStatus::kSuccess;
+}
+
+Result<ExitStatus> run_check(const ShowArguments& arguments, const ClusterConfig& config) {
+  return read_show_file(get_show_path(arguments), config).map([&](const Show& show) {
+    return print_summary(show, arguments.json);
+  });
+}
+
+Result<ExitStatus> run_load(const ShowArguments& arguments, const ClusterConfig& config) {
+  const fs::path path = get_show_path(arguments);
+  const auto text = read_file(path, kMaxShowFileBytes);
+  if (!text) return tl::unexpected(text.error());
+  const auto reply = ClusterClient(config).load_show(*text);
+  if (reply) {
+    fmt::print("{}\n", arguments.json ? serialize(encode_reply("", *reply, config.rig))
+                                      : path.string() + ": " + format_reply(*reply, config.rig));
+    return reply->status == ReplyStatus::kAcknowledged ? ExitStatus::kSuccess
+                                                       : ExitStatus::kFailure;
+  }
+  // Parsing is most of a load's time, so it is repeated here only to tell bad input from a failure.
+  return read_show_file(path, config).map([&](const Show& /*show*/) {
+    print_error(reply.error().message);
+    return ExitStatus::kFailure;
+  });
+}
+
+Result<ExitStatus> run_export(const ShowArguments& arguments, const ClusterConfig& config) {
+  const auto text = ClusterClient(config).export_show();
+  if (text) return write_output(arguments, *text);
+  print_error(text.error().message);
+  return ExitStatus::kFailure;
+}
+
+Result<ExitStatus> run_import(const ShowArguments& arguments, const ClusterConfig& config) {
+  ImportOptions options = arguments.import_options;
+  if (arguments.timecode_rate) {
+    const auto rate = parse_timecode_rate(*arguments.timecode_rate);
+    if (!rate) return make_error("--timecode-rate: {}", rate.error().message);
+    options.timecode_rate = *rate;
+  }
+  if (!arguments.base_path.empty()) {
+    auto base = read_show_file(arguments.base_path, config);
+    if (!base) return tl::unexpected(base.error());
+    options.base = std::move(*base);
+  }
+  const auto bytes = read_file(arguments.input_path, kMaxCueSheetBytes);
+  if (!bytes) return tl::unexpected(bytes.error());
+  const NameIndex names = load_name_index(config);
+  const auto result = import_cue_sheet(*bytes, names.get_rig(), options);
+  if (!result) return make_error("{}: {}", arguments.input_path.string(), result.error().message);
+  for (const std::string& notice : result->notices) print_error(notice);
+  return write_output(arguments, format_show(result->show, names.get_rig()));
+}
+
+void add_import_options(CLI::App& command, ShowArguments& arguments) {
+  ImportOptions& options = arguments.import_options;
+  command
+      .add_option("SHEET", arguments.input_path,
+                  "Spreadsheet, Eos export or Reaper markers, as CSV")
+      ->required();
+  command.add_option("--base", arguments.base_path,
+                     "Show file whose groups and other lists are kept");
+  command.add_option("--list", options.list_name, "List of the cues that name none")
+      ->capture_default_str();
+  command.add_option("--timecode-rate", arguments.timecode_rate, "24, 25, 29.97, 29.97df or 30");
+  command.add_option("--timecode-source", options.timecode_source,
+                     "Source that the list chases (default: main)");
+  command.add_option("--timecode-offset", options.timecode_offset,
+                     "HH:MM:SS:FF to add to every trigger");
+  command.add_option("--encoding", options.encoding, "Encoding of the sheet")
+      ->capture_default_str();
+  command.footer("Example: cuelock show import markers.csv --timecode-rate 25 --output song.toml");
+}
+
+}  // namespace
+
+void add_show_command(CLI::App& program) {
+  CLI::App& show = *program.add_subcommand("show", "Check, load, export and import show files");
+  show.require_subcommand(1);
+  auto arguments = std::make_shared<ShowArguments>();
+  const auto add_subcommand = [&](const char* name, const char* description, ShowHandler handler) {
+    CLI::App& command = add_command(show, name, description, [arguments, handler] {
+      return load_cluster_config(arguments->directory).and_then([&](const ClusterConfig& config) {
+        return handler(*arguments, config);
+      });
+    });
+    add_cluster_option(command, arguments->directory);
+    return &command;
+  };
+  for (CLI::App* command :
+       {add_subcommand("check", "Check a show file; the cluster need not run", run_check),
+        add_subcommand("load", "Replace the loaded show; running cues continue", run_load)}) {
+    // An unset shell variable must not select the default file.
+    command
+        ->add_option("FILE", arguments->input_path,
+                     "Show file (default: show.toml in the cluster directory)")
+        ->check(CLI::ExistingFile);
+    add_json_flag(*command, arguments->json);
+  }
+  CLI::App* const import_command =
+      add_subcommand("import", "Convert a cue sheet to a show file", run_import);
+  add_import_options(*import_command, *arguments);
+  for (CLI::App* command :
+       {import_command, add_subcommand("export", "Print the loaded show", run_export)}) {
+    command->add_option("-o,--output", arguments->output_path,
+                        "File to write (default: standard output)");
+    command->add_flag("--force", arguments->force, "Replace the output file if it exists");
+  }
+}
+
+}  // namespace cuelock
