@@ -1,5 +1,5 @@
 // A whole night in real time. It is a sequence of segments, each of cues and bursts at random times
-// and then one fault.
+// and then one fault. Timecode songs play independently of the segments.
 
 #include <algorithm>
 #include <array>
@@ -7,6 +7,7 @@
 #include "rehearsal/media_arrangement.h"
 #include "rehearsal/scenario_scripts.h"
 #include "rehearsal/show_steps.h"
+#include "rehearsal/timecode_songs.h"
 #include "system/clock.h"
 
 namespace cuelock {
@@ -15,6 +16,9 @@ namespace {
 // A shorter show has the same load in less time.
 constexpr std::int64_t kCueCount = 2500;
 constexpr std::int64_t kBurstCount = 30;
+/// Every this many cues, one is a GO for the next of the sample show's cues.
+constexpr std::int64_t kGoPeriod = 4;
+constexpr std::int64_t kListCueCount = 40;
 constexpr Duration kMeanFaultInterval = 1min;
 constexpr std::array kFaults{stall_primary, kill_leader_in_burst, cut_off_minority,
                              kill_primary_in_fade, restart_empty_standby};
@@ -62,6 +66,9 @@ class FullShow {
 
 RehearsalResult FullShow::run_show() {
   MemoryTrend memory(rehearsal_.get_cluster());
+  const SongPlan songs(rehearsal_.get_options());
+  const auto generator =
+      start_timecode_generator(rehearsal_.get_cluster().get_config(), songs, start_);
   const auto mean_length = duration_ / segment_count_;
   for (std::int64_t index = 0; index < segment_count_; ++index) {
     if (index > 0) inject_next_fault();
@@ -73,14 +80,27 @@ RehearsalResult FullShow::run_show() {
     sleep_until(end);
     rehearsal_.wait_for_replies();
   }
+  sleep_until(start_ + songs.get_duration());
   wait_for_recovery();
   memory.add_sample("end");
   const auto real_duration = read_monotonic_clock() - start_;
 
-  auto result = rehearsal_.finish_show();
+  std::int64_t cue_sequence = 0;
+  auto result = rehearsal_.finish_show([&](const ClosedTick& tick, const TickSummary& /*summary*/) {
+    const auto presented =
+        std::ranges::find(tick.records, Verdict::kPresented, &JudgedRecord::verdict);
+    if (presented != tick.records.end()) cue_sequence = presented->record.cue_sequence;
+  });
+  // Each request runs one cue, so the rest of the sequence is due to timecode.
+  const auto timecode_cue_count = cue_sequence - result.report.cues.released_count;
+  if (timecode_cue_count != songs.count_cues()) {
+    result.missing_evidence.push_back(
+        fmt::format("exactly {} timecode cues; {} ran", songs.count_cues(), timecode_cue_count));
+  }
   const auto media_bytes = rehearsal_.get_cluster().get_config().manifest.count_bytes();
   result.add_figures({make_figure("duration_s", real_duration / 1s),
                       make_figure("faults", segment_count_),
+                      make_figure("timecode_cues", timecode_cue_count),
                       make_figure("media_bytes", static_cast<std::int64_t>(media_bytes)),
                       make_figure("media_pass_s", pass_duration_.value() / 1s),
                       make_figure("blank_ticks", result.report.ticks.defects.blank)});
@@ -94,8 +114,10 @@ RehearsalResult FullShow::run_show() {
 std::vector<Submission> FullShow::plan_segment(std::int64_t index, Duration length) {
   std::vector<Submission> submissions;
   for (; cue_count_ < kCueCount * (index + 1) / segment_count_; ++cue_count_) {
-    submissions.push_back(
-        {.offset = workload_.draw_duration(0s, length), .cues = {workload_.generate_cue()}});
+    const auto cue_number = std::to_string((cue_count_ / kGoPeriod % kListCueCount) + 1);
+    const auto cue =
+        cue_count_ % kGoPeriod == 0 ? workload_.make_go(cue_number) : workload_.generate_cue();
+    submissions.push_back({.offset = workload_.draw_duration(0s, length), .cues = {cue}});
   }
   const auto burst_size = rehearsal_.get_options().burst_size;
   const std::array<LoadPattern, 3> patterns{
@@ -147,6 +169,7 @@ void FullShow::start_recovery() {
   // Another restart would begin the pass again.
   rehearsal_.exempt_from_faults(config.rig.get_surface(standby));
   select_verifying_player(config, standby);
+  append_timecode_readers(config);
   rehearsal_.kill_player(standby);
   rehearsal_.clear_data_directory(standby);
   rehearsal_.get_cluster().start_node(standby);

@@ -57,7 +57,7 @@ Result<ClusterConfig> create_cluster(const std::filesystem::path& directory,
                                      const RehearsalOptions& options,
                                      std::optional<MediaGuard>& media_guard) {
   if (!options.recovery) return initialize_cluster(directory, options.cluster);
-  const auto [default_bytes, sparse] = *options.recovery;
+  const auto [default_bytes, sparse, prepare_cluster] = *options.recovery;
   const auto media_bytes = default_bytes == 0 ? 0 : options.media_bytes.value_or(default_bytes);
   auto init_options = options.cluster;
   init_options.media_bytes = sparse ? 0 : media_bytes;
@@ -66,6 +66,7 @@ Result<ClusterConfig> create_cluster(const std::filesystem::path& directory,
   media_guard.emplace(*config);
   if (sparse) write_sparse_media(*config, media_bytes);
   select_verifying_player(*config, std::nullopt);
+  if (prepare_cluster != nullptr) prepare_cluster(*config, options);
   return load_cluster_config(config->directory);
 }
 

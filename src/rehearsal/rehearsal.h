@@ -18,12 +18,16 @@
 
 namespace cuelock {
 
+struct RehearsalOptions;
+
 /// The cluster of a recovery scenario. Its players start without a verification pass, and its media
 /// is deleted even if the cluster directory is kept.
 struct RecoverySetup {
   /// 0 selects the smallest sample media, whatever RehearsalOptions::media_bytes is.
   std::uint64_t default_media_bytes = 0;
   bool sparse_media = false;
+  /// If set, it changes the files of the cluster before any node starts.
+  void (*prepare_cluster)(const ClusterConfig&, const RehearsalOptions&) = nullptr;
 };
 
 struct RehearsalOptions {

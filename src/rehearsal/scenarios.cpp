@@ -6,6 +6,7 @@
 #include <array>
 
 #include "rehearsal/scenario_scripts.h"
+#include "rehearsal/timecode_songs.h"
 
 namespace cuelock {
 namespace {
@@ -130,7 +131,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      .min_surface_count = 2,
      .cuts_network = true,
      .duration_seconds = 3h / 1s,
-     .recovery = RecoverySetup{.default_media_bytes = 40 * kGigabyte}},
+     .recovery =
+         RecoverySetup{.default_media_bytes = 40 * kGigabyte, .prepare_cluster = install_songs}},
     {.name = "standby_catch_up",
      .description = "An empty standby restarts after a long history",
      .run_script = run_standby_catch_up,

@@ -41,6 +41,7 @@ def test_short_full_show_has_the_whole_load_and_every_fault(cluster_directory):
     figures = run_scenario(cluster_directory, "full_show", "--duration", 18, "--media-bytes", 1)
     assert figures["duration_s"] >= 18
     assert figures["cues"] >= 2500 + 30 * BURST_SIZE
+    assert figures["timecode_cues"] == 2 * (2 + BURST_SIZE)
     assert figures["takeovers"] >= 2
     assert figures["elections"] >= 2
     assert figures["verify_rss_mb"] > 0
