@@ -8,8 +8,12 @@ void TimecodeSource::roll_from(Timecode position) {
 
 void TimecodeSource::delay_next_frame(Duration delay) {
   extra_delay_ = delay;
+  // The documented 25 ms, plus a reader's jitter and the drift in 32 frames.
+  const int settling_frame_count = delay <= 29ms ? 32 : 2;
   frame_.steady_since =
-      cluster_.get_time() + delay + (2 * get_frame_rate(frame_.timecode.rate).get_period());
+      std::max(frame_.steady_since,
+               cluster_.get_time() + delay +
+                   (settling_frame_count * get_frame_rate(frame_.timecode.rate).get_period()));
 }
 
 void TimecodeSource::stand_at(Timecode position, bool as_full_frame) {
