@@ -59,8 +59,12 @@ class Execution {
 
     const auto origin = operation.anchor ? operation.anchor->origin_frame : frame_;
     for (const auto& restored : operation.layers) {
+      // A preview may skip the media switch for which the leader computed this state.
+      auto content = restored.state;
+      if (!content.empty()) content.frame_count = state_.media->get_frame_count(content.asset);
+      if (content.empty()) content = {};
       change_layers(restored.surfaces, restored.layer,
-                    [&](Layer& layer) { replace_content(layer, restored.state, origin); });
+                    [&](Layer& layer) { replace_content(layer, content, origin); });
       change_followed_clips(restored.surfaces, restored.layer,
                             [](Layer& clip) { replace_content(clip, {}); });
     }
