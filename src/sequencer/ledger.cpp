@@ -41,8 +41,12 @@ const RequestRecord* Ledger::find_record(const Request& request,
                                          std::int64_t received_scope) const {
   if (has_verb(request, changes_performance))
     return requests_.find_record(request.request_id, kPermanentScope, kPermanentScope);
-  return requests_.find_record(request.request_id, std::min(received_scope, state_.request_scope),
-                               state_.request_scope);
+  // The earliest scope decides: in a later one, another request may have the same id.
+  const auto last_scope = state_.request_scope;
+  for (auto scope = std::min(received_scope, last_scope); scope <= last_scope; ++scope) {
+    if (const auto* record = requests_.find_record(request.request_id, scope, scope)) return record;
+  }
+  return nullptr;
 }
 
 void Ledger::follow_log() {
