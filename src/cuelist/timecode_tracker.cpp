@@ -17,6 +17,11 @@ constexpr Duration kFreewheelTime = 2s;
 
 }  // namespace
 
+ShowTime TimecodeEstimate::get_change_time() const {
+  if (state != TimecodeState::kRolling) return time;
+  return time - (timecode.get_elapsed_time() - first_timecode.get_elapsed_time());
+}
+
 bool TimecodeFilter::Run::extend_run(Timecode timecode, ShowTime origin) {
   if (origins.empty() || timecode.rate != first_timecode.rate ||
       abs(origin - std::ranges::min(origins)) > kMaxJitter)
@@ -59,9 +64,17 @@ bool TimecodeFilter::add_reading(const TimecodeReading& reading, ShowTime time) 
 }
 
 void TimecodeTracker::receive_report(NodeId voter, const TimecodeReport& report) {
-  auto& reader = sources_[report.reading.source][report.reading.rank];
+  auto& readers = sources_[report.reading.source];
+  auto& reader = readers[report.reading.rank];
   if (report.frame_start <= reader.last_frame_start &&
       context_.now - reader.report_time < kReaderTimeout)
+    return;
+  // Delayed reports must not undo a jump or stop that another reader has confirmed meanwhile.
+  const auto is_newer = [&](const auto& entry) {
+    return entry.second.filter.get_estimate().get_change_time() > report.frame_start;
+  };
+  if (context_.now - reader.confirmation_time >= kReaderTimeout &&
+      std::ranges::any_of(readers, is_newer))
     return;
   reader.voter = voter;
   reader.last_frame_start = report.frame_start;

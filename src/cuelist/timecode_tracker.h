@@ -15,6 +15,9 @@ struct TimecodeEstimate {
   ShowTime time;
   /// The frame from which the source has been rolling.
   Timecode first_timecode;
+
+  /// When the source started, jumped or stopped.
+  [[nodiscard]] ShowTime get_change_time() const;
 };
 
 /// Confirms the starts, jumps and stops of one reader, and removes its jitter.
