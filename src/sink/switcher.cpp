@@ -29,12 +29,14 @@ bool Switcher::receive_record(const Origin& origin, const FrameRecord& record,
   const bool is_retransmission =
       intake.incarnation == origin.incarnation && intake.last_record == record;
   intake = {origin.incarnation, record, open_tick,
-            intake.tick == open_tick ? intake.record_count + 1 : 1};
-  if (intake.record_count > kMaxRecordsPerTick) return false;
+            intake.tick == open_tick ? intake.record_count : 0};
 
   const JudgedRecord received{origin.node, origin.incarnation, record};
   const bool on_time =
       record.show_frame >= open_tick && record.show_frame <= open_tick + kMaxEarlyFrames;
+  // A backlog of delayed records must not displace the current one.
+  if (intake.record_count >= (on_time ? kMaxRecordsPerTick : kMaxRecordsPerTick / 2)) return false;
+  ++intake.record_count;
   if (!is_retransmission) received_[on_time ? record.show_frame : open_tick].push_back(received);
   if (has_valid_epoch(received)) return on_time;
   send_tally(origin.node);
