@@ -25,16 +25,14 @@ void MuteChecker::observe_event(NodeId /*node*/, std::string_view name) {
 }
 
 void MuteChecker::observe_request(const Attempt& attempt) {
-  if (!has_verb(attempt.request, is_panic)) return;
-  cluster_.get_scheduler().schedule_task(kPanicTimeout, [this, &attempt] {
-    if (!attempt.reply || attempt.reply->status != ReplyStatus::kAcknowledged)
-      writes_.push_back({true});
-  });
+  if (has_verb(attempt.request, is_panic)) writes_.push_back({true, kNever, &attempt});
 }
 
 void MuteChecker::observe_reply(const Attempt& attempt) {
-  if (attempt.reply->status != ReplyStatus::kAcknowledged && has_verb(attempt.request, is_panic))
-    writes_.push_back({true});
+  if (attempt.reply->status == ReplyStatus::kAcknowledged &&
+      attempt.replied_at < attempt.sent_at + kPanicTimeout) {
+    std::erase_if(writes_, [&](const Write& write) { return write.attempt == &attempt; });
+  }
 }
 
 void MuteChecker::observe_sink_attempt(const SinkAttempt& attempt) {

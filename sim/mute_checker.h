@@ -22,7 +22,8 @@ class MuteChecker final : public Observer {
     bool muted = false;
     /// When it had certainly taken effect. An unconfirmed write may do so at any later time.
     GlobalTime end = kNever;
-    const SinkAttempt* attempt = nullptr;
+    /// Identifies the SinkAttempt, or the Attempt of a panic.
+    const void* attempt = nullptr;
   };
 
   Cluster& cluster_;

@@ -35,8 +35,6 @@ struct TimecodeFrame {
   Timecode timecode;
   /// It is the first frame after a start or a jump.
   bool after_jump = false;
-  /// The end of the last start, jump or step.
-  GlobalTime steady_since;
 };
 
 /// Sees every effect of every node at the moment it happens. An observer may kill or pause the node

@@ -14,6 +14,9 @@ namespace {
 constexpr Duration kLockDuration = 400ms;
 /// Jitter, the error of the show clock, and the lag of the jitter filter behind drift.
 constexpr Duration kTimingAllowance = kMaxTimecodeJitter + 2ms;
+/// A delay of the documented 25 ms, plus that allowance, counts as jitter for this many frames.
+constexpr Duration kMaxJitterStep = 25ms + kTimingAllowance;
+constexpr int kJitterFrameCount = 32;
 /// A shorter step is no jump, so the cues that it passes still run.
 constexpr Duration kMinJump = 150ms;
 
@@ -28,10 +31,16 @@ void TimecodeChecker::observe_timecode(const TimecodeFrame& frame) {
   SourceHistory& source = sources_[frame.source];
   if (frame.after_jump) source.jumps.push_back(frame.timecode);
   source.last_timecode = frame.timecode;
-  source.steady_since = frame.steady_since;
   const auto time = source.last_frame_time = cluster_.get_time();
   Sample sample{frame.timecode, cluster_.get_show_time(time)};
   const auto origin = sample.start - frame.timecode.get_elapsed_time();
+  const auto step = origin - std::exchange(source.last_origin, origin);
+  if (frame.after_jump || abs(step) > 500us) {
+    const auto frame_count = step > 0s && step <= kMaxJitterStep ? kJitterFrameCount : 0;
+    source.steady_since =
+        std::max(source.steady_since,
+                 time + (frame_count * get_frame_rate(frame.timecode.rate).get_period()));
+  }
   auto& origins = source.origins;
   if (origins.empty() || abs(origin - origins.back()) > 1ms) origins.push_back(origin);
   sample.has_drifted = std::any_of(origins.rbegin() + 1, origins.rend(), [&](ShowTime earlier) {
@@ -64,7 +73,13 @@ std::int64_t TimecodeChecker::check_log(const verify::LogInterpreter& interprete
     }
   }
   std::int64_t checked_count = 0;
-  const auto check_sample = [&](const CueList& list, const Sample& sample) {
+  const auto check_sample = [&](const CueList& list, Sample sample) {
+    // An anchor that was made for another rate of the list is trimmed like drift.
+    for (const auto& [index, show] : shows) {
+      const auto other = std::ranges::find(show.lists, list.name, &CueList::name);
+      if (other != show.lists.end() && other->timecode_rate != list.timecode_rate)
+        sample.has_drifted = true;
+    }
     for (const ShowCue& cue : list.cues) {
       if (cue.timecode_frame != sample.timecode.frame_number || cue.pre_wait_frames > 0) continue;
       check_frame({list.name, cue.number}, sample);

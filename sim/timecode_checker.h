@@ -34,6 +34,7 @@ class TimecodeChecker final : public Observer {
     std::vector<Sample> steady_samples;
     GlobalTime steady_since;
     GlobalTime last_frame_time;
+    ShowTime last_origin;
     /// The show times of 00:00:00:00 so far, without near repetitions.
     std::vector<ShowTime> origins;
   };

@@ -6,16 +6,6 @@ void TimecodeSource::roll_from(Timecode position) {
   start_signal(position, 1);
 }
 
-void TimecodeSource::delay_next_frame(Duration delay) {
-  extra_delay_ = delay;
-  // The documented 25 ms, plus a reader's jitter and the drift in 32 frames.
-  const int settling_frame_count = delay <= 29ms ? 32 : 2;
-  frame_.steady_since =
-      std::max(frame_.steady_since,
-               cluster_.get_time() + delay +
-                   (settling_frame_count * get_frame_rate(frame_.timecode.rate).get_period()));
-}
-
 void TimecodeSource::stand_at(Timecode position, bool as_full_frame) {
   if (!as_full_frame) {
     start_signal(position, 0);
@@ -32,7 +22,7 @@ void TimecodeSource::interrupt_reader(std::size_t rank, Duration duration) {
 
 void TimecodeSource::start_signal(Timecode position, std::int64_t increment) {
   cut_signal();
-  frame_ = {frame_.source, position, true, cluster_.get_time()};
+  frame_ = {frame_.source, position, true};
   extra_delay_ = {};
   emit_frame(increment);
 }

@@ -28,7 +28,7 @@ class TimecodeSource {
   /// Starts or jumps.
   void roll_from(Timecode position);
   /// Moves rolling timecode by less than a jump: the next frame comes `delay` later.
-  void delay_next_frame(Duration delay);
+  void delay_next_frame(Duration delay) { extra_delay_ = delay; }
   /// Sends one full frame, or repeats `position` as rolling frames for a while.
   void stand_at(Timecode position, bool as_full_frame);
   void cut_signal() { ++signal_count_; }

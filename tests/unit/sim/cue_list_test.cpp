@@ -230,5 +230,37 @@ TEST_F(CueListTest, PlayOfARemovedAssetNeitherCancelsAFollowNorEmptiesARestoredL
   EXPECT_EQ(compute_playback().positions[0], 599);
 }
 
+TEST_F(CueListTest, RequestInFlightKeepsItsAnswerWhenTheNextPerformanceReusesItsId) {
+  for (auto delay = 0us; delay < 8ms; delay += 200us) {
+    cluster_->submit_request(get_leader(), make_transport(kStartPerformance));
+    auto cue = make_cue();
+    cue.delay_frames = 10;
+    advance_time(500us);
+    for (const auto player : players_) {
+      cluster_->get_host(player).get_media().clear_cache();
+      cluster_->get_host(player).get_media().delay_loads(10ms, 10ms, 12ms);
+    }
+    const auto& attempt = cluster_->submit_request(get_leader(), cue);
+    advance_time(delay);
+    cue.delay_frames = 11;
+    send_request(cue);
+    ASSERT_THAT(wait_for_reply(attempt), is_acknowledged());
+    advance_time(300ms);
+  }
+}
+
+TEST_F(CueListTest, PlayerPreviewsAGotoBehindAMediaSwitchThatHasMissedItsFrame) {
+  auto list = make_list(2);
+  list.cues[0].actions[0].asset = kAddedAsset;
+  load_list(list);
+  send_request(make_scheduled_cue(5));
+  cluster_->get_network().add_fault(
+      voters_, {sink_}, {.loss_percent = 100, .filter = is_message<ReleaseRequest>}, 150ms);
+  cluster_->submit_request(
+      get_leader(), make_request(make_simulated_switch(cluster_->get_rig(), MediaVersion(2))));
+  advance_time(100ms);
+  EXPECT_THAT(send_transport(kGoto, "2"), is_acknowledged());
+}
+
 }  // namespace
 }  // namespace cuelock::sim

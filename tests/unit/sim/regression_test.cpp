@@ -212,5 +212,13 @@ TEST_F(RegressionTest, ReleaseDuringWarmUpSurvivesTheSinkAndTheOnlyVoter) {
   EXPECT_GT(presented_record_.show_frame, last_presented_frame);
 }
 
+TEST_F(RegressionTest, BacklogOfDelayedRecordsDoesNotDisplaceTheCurrentOne) {
+  start_cluster(make_rig(1, 1));
+  advance_until([&, tick = last_tick_] { return last_tick_ > tick; }, 20ms);
+  cluster_->get_network().add_fault(players_, {sink_}, {.clogged = true}, 501ms);
+  advance_time(520ms);
+  EXPECT_EQ(presented_record_.show_frame, last_tick_);
+}
+
 }  // namespace
 }  // namespace cuelock::sim

@@ -168,5 +168,22 @@ TEST_F(TimecodeChaseTest, RearmingSoonAfterAStartRepeatsNoCue) {
   EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1"));
 }
 
+TEST_F(TimecodeChaseTest, DelayedReportsOfOneReaderDoNotUndoAStopThatAnotherHasConfirmed) {
+  load_song(1, 0);
+  roll_from(25);
+  advance_time(300ms);
+  source_->stand_at(make_position(0), true);
+  const auto start = cluster_->get_show_time(cluster_->get_time()) - 133ms;
+  advance_time(1s);
+  for (int index = 0; index < 3; ++index) {
+    const TimecodeReport report{{"ltc", 2, make_position(30 + index)}, start + (index * 33ms)};
+    cluster_->get_host(get_leader())
+        .enqueue_message(cluster_->get_time(), list_followers().front(), Incarnation(1),
+                         std::make_shared<Message>(report), Delivery::kUrgent);
+  }
+  advance_time(150ms);
+  EXPECT_EQ(compute_playback().positions[0], kEmpty);
+}
+
 }  // namespace
 }  // namespace cuelock::sim
