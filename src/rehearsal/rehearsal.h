@@ -88,6 +88,8 @@ class Rehearsal {
   [[nodiscard]] std::size_t run_unrecorded_load(const LoadPattern& pattern);
   /// Calls `wait_for_replies`, then removes attempts from the history, with the same effect.
   [[nodiscard]] std::vector<ClientAttempt> remove_attempts(const AttemptPredicate& predicate);
+  /// For a script with clients of its own. The verifier checks only the execution of their cues.
+  void permit_unrecorded_requests() { history_.complete = false; }
   /// Returns every attempt so far.
   const std::vector<ClientAttempt>& wait_for_replies();
   /// Sends `cue`, calls `wait_for_replies` and returns the acknowledged frame.

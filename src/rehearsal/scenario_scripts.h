@@ -20,6 +20,9 @@ enum class LeaderFault : std::uint8_t { kKill, kPause, kIsolation };
 [[nodiscard]] RehearsalResult run_sustained_rate(Rehearsal& rehearsal);
 [[nodiscard]] RehearsalResult run_console_flood(Rehearsal& rehearsal);
 
+// protocol_scenario.cpp
+[[nodiscard]] RehearsalResult run_go_protocols(Rehearsal& rehearsal);
+
 // full_show.cpp
 [[nodiscard]] RehearsalResult run_full_show(Rehearsal& rehearsal);
 
