@@ -61,8 +61,9 @@ RehearsalResult run_show_load(Rehearsal& rehearsal) {
   const auto& directory = rehearsal.get_cluster().get_config().directory;
   const std::string sheet_path = directory / "cues.csv";
   const std::string show_path = directory / "imported.toml";
+  const Duration cue_interval = Duration(1s) / options.cue_rate.value();
   const std::size_t stream_cue_count =
-      (kMinStreamDuration + (kStreamDurationPerCue * cue_count)) / kStreamInterval;
+      (kMinStreamDuration + (kStreamDurationPerCue * cue_count)) / cue_interval;
   Duration import_time{};
   Duration load_time{};
   Duration total_time{};
@@ -71,7 +72,7 @@ RehearsalResult run_show_load(Rehearsal& rehearsal) {
   for (std::size_t index = 0; index < options.burst_count.value_or(kDefaultTrialCount); ++index) {
     write_file(sheet_path, make_cue_sheet(rehearsal, options.show_cue_count));
     rehearsal.sleep_until(
-        rehearsal.start_load({.burst_count = stream_cue_count, .burst_interval = kStreamInterval})
+        rehearsal.start_load({.burst_count = stream_cue_count, .burst_interval = cue_interval})
             .start);
     const auto import =
         run_show_command(directory, {"import", sheet_path, "--output", show_path, "--force"});
