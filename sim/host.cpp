@@ -109,8 +109,8 @@ void Host::enqueue_message(GlobalTime arrival, NodeId sender, Incarnation sender
 }
 
 void Host::enqueue_request(AttemptId attempt, Request request) {
-  enqueue_input([this, attempt, queued = std::move(request)](LocalTime arrival) mutable {
-    process_->voter->submit_request(attempt, std::move(queued), arrival);
+  enqueue_input([this, attempt, queued = std::move(request)](LocalTime arrival) {
+    process_->voter->submit_request(attempt, EncodedRequest(queued), arrival);
   });
 }
 

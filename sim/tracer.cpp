@@ -63,9 +63,8 @@ std::string format_message(const Handover& handover) {
 }
 
 std::string format_message(const ForwardedRequests& forwarded) {
-  std::string text = "ForwardedRequests";
-  for (const auto& received : forwarded.requests) text += " " + received.request.request_id;
-  return text;
+  return fmt::format("ForwardedRequests count={} received_frame={}", forwarded.sizes.size(),
+                     forwarded.received_frame.value);
 }
 
 std::string format_message(const ReleaseRequest& request) {
@@ -106,6 +105,11 @@ std::string format_message(const TimecodeReport& report) {
   const auto& [source, rank, timecode, rolling] = report.reading;
   return fmt::format("TimecodeReport {} rank={} {} rolling={}", source, rank,
                      format_timecode(timecode), rolling);
+}
+
+std::string format_message(const RelayedRelease& relayed) {
+  return fmt::format("RelayedRelease release={} players={}", format_position(relayed.release),
+                     relayed.players.size());
 }
 
 std::string format_message(const FeedUpdate& update) {

@@ -16,10 +16,9 @@ std::uint64_t hash_bytes(std::string_view bytes, std::uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
-WideHash hash_bytes_wide(std::string_view bytes, std::uint64_t seed) {
-  // XXH3 would combine its seed linearly with a short input, so that two pairs could collide.
+WideHash hash_bytes_wide(std::string_view bytes) {
   const auto hash = XXH3_128bits(bytes.data(), bytes.size());
-  return {hash.low64 ^ hash_integers(seed), hash.high64};
+  return {hash.low64, hash.high64};
 }
 
 std::uint64_t hash_words(std::span<const std::uint64_t> words) {

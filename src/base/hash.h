@@ -12,7 +12,7 @@ namespace cuelock {
 
 using WideHash = std::array<std::uint64_t, 2>;
 /// XXH3-128, for keys that must not collide.
-[[nodiscard]] WideHash hash_bytes_wide(std::string_view bytes, std::uint64_t seed);
+[[nodiscard]] WideHash hash_bytes_wide(std::string_view bytes);
 
 /// XXH3-64 of `words` as consecutive little-endian 64-bit integers.
 [[nodiscard]] std::uint64_t hash_words(std::span<const std::uint64_t> words);

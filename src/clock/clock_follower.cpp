@@ -5,6 +5,8 @@ namespace {
 
 constexpr int kSettlingSampleCount = 8;
 constexpr Duration kSettlingProbeInterval = 20ms;
+/// A thousand players may wait for the sink to start.
+constexpr Duration kWaitingProbeInterval = 60ms;
 constexpr Duration kProbeInterval = 250ms;
 constexpr int kUnansweredProbeLimit = 3;
 
@@ -26,7 +28,9 @@ void ClockFollower::answer_probe(const Origin& origin, const ClockProbe& probe) 
   }
   context_.send_message(origin.node, reply);
   // The sink probes only while it restarts, and its clock may then step.
-  if (origin.node == context_.rig.get_sink()) missing_sample_count_ = kSettlingSampleCount;
+  if (origin.node != context_.rig.get_sink()) return;
+  missing_sample_count_ = kSettlingSampleCount;
+  if (!estimate_) last_sink_reply_time_ = context_.now;
 }
 
 void ClockFollower::receive_reply(const Origin& origin, const ClockReply& reply) {
@@ -63,7 +67,9 @@ void ClockFollower::merge_bound(const ClockBound& bound) {
 void ClockFollower::poll() {
   if (estimate_) renew_clock_bound(bound_, estimate_->to_show_time(context_.now));
   const bool settling = missing_sample_count_ > 0;
-  const auto interval = settling ? kSettlingProbeInterval : kProbeInterval;
+  auto interval = settling ? kSettlingProbeInterval : kProbeInterval;
+  if (!estimate_ && context_.now - last_sink_reply_time_ > kProbeInterval)
+    interval = kWaitingProbeInterval;
   if (context_.now >= last_probe_time_ + interval) {
     last_probe_time_ = context_.now;
     context_.send_message(context_.rig.get_sink(), ClockProbe{context_.now},

@@ -1,5 +1,7 @@
 #include "consensus/leader.h"
 
+#include <map>
+
 #include "consensus/election_timer.h"
 
 namespace cuelock {
@@ -96,20 +98,25 @@ void Leader::send_requests(LogIndex commit_index, const LeaderNotice& notice) {
   sent_accepting_ = notice.accepting;
   const bool heartbeat_due = context_.check_interval(next_heartbeat_time_, kHeartbeatInterval);
 
+  // Followers that need the same messages share them, so that each is encoded once.
   const auto& log = store_.get_log();
+  std::map<std::tuple<LogIndex, LogIndex, LogIndex>, std::vector<NodeId>> groups;
   for (NodeId voter; voter.value < progress_.size(); ++voter) {
-    auto& pipeline = pipelines_[voter.value];
+    const auto& pipeline = pipelines_[voter.value];
     const auto last =
         std::min(log.get_last_index(), pipeline.window_start + kMaxInFlightEntryCount);
     if (voter == context_.id || (pipeline.sent_index == last && !heartbeat_due)) continue;
+    groups[{pipeline.sent_index, last, progress_[voter.value].readmit_index}].push_back(voter);
+  }
+  for (const auto& [range, voters] : groups) {
+    const auto [after, last, readmit_index] = range;
     // A heartbeat attaches at `sent_index`, so a follower that lost a datagram rejects it.
-    for (auto& slice : log.copy_train(pipeline.sent_index, last)) {
-      pipeline.sent_index = slice.get_last_index();
-      const auto& progress = progress_[voter.value];
-      context_.send_message(voter,
-                            AppendRequest{store_.get_term(), std::move(slice), commit_index,
-                                          progress.readmit_index, progress.incarnation,
-                                          get_healthy_voters(commit_index), notice, ++sent_count_});
+    for (auto& slice : log.copy_train(after, last)) {
+      for (const auto voter : voters) pipelines_[voter.value].sent_index = slice.get_last_index();
+      context_.multicast_message(
+          voters, AppendRequest{store_.get_term(), std::move(slice), commit_index, readmit_index,
+                                progress_[voters.front().value].incarnation,
+                                get_healthy_voters(commit_index), notice, ++sent_count_});
     }
   }
 }

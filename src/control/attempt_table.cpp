@@ -18,30 +18,15 @@ void count_reply(const Reply& reply, Duration latency, ReplyCounters& counters) 
 
 }  // namespace
 
-void AttemptTable::add_request(std::uint64_t sender_id, Request&& request, LocalTime arrival,
-                               ReplyHandler on_reply, ControlInput& input) {
-  // A panic must not wait, and the requests that it passes must not run after it.
-  const bool is_panic =
-      has_verb(request, [](TransportVerb verb) { return verb == TransportVerb::kPanic; });
-  if (is_panic) {
-    refuse_waiting_attempts();
-  } else if (attempts_.size() >= kMaxPendingReplyCount) {
+void AttemptTable::add_request(std::uint64_t connection_id, const Request& request,
+                               LocalTime arrival, ReplyHandler on_reply, ControlInput& input) {
+  if (attempts_.size() >= kMaxPendingReplyCount && !has_verb(request, is_panic)) {
     overloaded_handlers_.push_back(std::move(on_reply));
     return;
   }
-  auto& [admitted_count, waiting_attempts] = senders_[sender_id];
-  if (admitted_count + waiting_attempts.size() >= kMaxPendingCountPerSender) {
-    overloaded_handlers_.push_back(std::move(on_reply));
-    return;
-  }
-  attempts_.emplace((++last_attempt_).value,
-                    PendingAttempt{std::move(on_reply), sender_id, arrival});
-  if (is_panic || admitted_count < kSenderWindow) {
-    ++admitted_count;
-    input.attempts.push_back({last_attempt_, std::move(request), arrival});
-  } else {
-    waiting_attempts.push_back({last_attempt_, std::move(request), arrival});
-  }
+  attempts_.emplace((++last_attempt_).value, PendingAttempt{std::move(on_reply), arrival});
+  input.attempts.push_back({last_attempt_, EncodedRequest(request), arrival});
+  if (request.console.empty()) input.attempts.back().request.console_hash = connection_id;
 }
 
 AttemptId AttemptTable::add_handler(ReplyHandler on_reply) {
@@ -57,38 +42,15 @@ void AttemptTable::report_overloads() {
   }
 }
 
-std::vector<ControlAttempt> AttemptTable::finish_attempts(std::span<const AttemptReply> replies) {
-  std::vector<ControlAttempt> admitted;
+void AttemptTable::finish_attempts(std::span<const AttemptReply> replies) {
   const auto now = read_monotonic_clock();
   for (const auto& [id, reply] : replies) {
-    const auto [on_reply, sender_id, arrival] = take_attempt(id);
+    const auto entry = attempts_.find(id.value);
+    CUELOCK_INVARIANT(entry != attempts_.end());
+    const auto [on_reply, arrival] = std::move(entry->second);
+    attempts_.erase(entry);
     on_reply(reply);
-    if (!sender_id) continue;
-    count_reply(reply, now - arrival, counters_);
-    const auto sender = senders_.find(*sender_id);
-    if (auto& waiting = sender->second.waiting_attempts; !waiting.empty()) {
-      admitted.push_back(std::move(waiting.front()));
-      waiting.pop_front();
-    } else if (--sender->second.admitted_count == 0) {
-      senders_.erase(sender);
-    }
-  }
-  return admitted;
-}
-
-AttemptTable::PendingAttempt AttemptTable::take_attempt(AttemptId id) {
-  const auto entry = attempts_.find(id.value);
-  CUELOCK_INVARIANT(entry != attempts_.end());
-  auto attempt = std::move(entry->second);
-  attempts_.erase(entry);
-  return attempt;
-}
-
-void AttemptTable::refuse_waiting_attempts() {
-  for (auto& [sender_id, sender] : senders_) {
-    for (const auto& attempt : std::exchange(sender.waiting_attempts, {})) {
-      overloaded_handlers_.push_back(take_attempt(attempt.id).on_reply);
-    }
+    if (arrival) count_reply(reply, now - *arrival, counters_);
   }
 }
 

@@ -3,18 +3,15 @@
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
-#include <list>
+
 #include <span>
 
 #include "control/control_input.h"
 
 namespace cuelock {
 
-/// The requests of one sender that the voter works on at a time. Its later ones wait in the hub, so
-/// the requests of other senders pass them.
-inline constexpr std::size_t kSenderWindow = 2048;
 /// Requests that await a reply. Further ones are refused with kOverloaded.
-inline constexpr std::size_t kMaxPendingCountPerSender = 12'288;
+
 inline constexpr std::size_t kMaxPendingReplyCount = 50'000;
 
 /// Totals since the node started, over all protocols.
@@ -31,39 +28,32 @@ struct ReplyCounters {
 
 using ReplyHandler = std::function<void(const Reply&)>;
 
-/// The attempts that await a reply, and the flow control that isolates senders from each other.
+/// The attempts that await a reply.
 class AttemptTable {
  public:
-  /// Appends the request to `input` if it fits its sender's window.
-  void add_request(std::uint64_t sender_id, Request&& request, LocalTime arrival,
+  /// Appends the request to `input` unless too many await a reply.
+  void add_request(std::uint64_t connection_id, const Request& request, LocalTime arrival,
                    ReplyHandler on_reply, ControlInput& input);
   /// Registers an attempt that is not a request, and so is neither limited nor counted.
   [[nodiscard]] AttemptId add_handler(ReplyHandler on_reply);
   /// Calls the handlers of the requests that add_request has refused.
   void report_overloads();
-  /// Calls the handlers, and returns the waiting attempts that now fit their windows.
-  [[nodiscard]] std::vector<ControlAttempt> finish_attempts(std::span<const AttemptReply> replies);
+  /// Calls the handlers.
+  void finish_attempts(std::span<const AttemptReply> replies);
 
   [[nodiscard]] const ReplyCounters& get_counters() const { return counters_; }
 
  private:
   struct PendingAttempt {
     ReplyHandler on_reply;
-    std::optional<std::uint64_t> sender_id;
-    LocalTime arrival;
+    /// Set for a request.
+    std::optional<LocalTime> arrival;
   };
-  struct Sender {
-    std::size_t admitted_count = 0;
-    std::list<ControlAttempt> waiting_attempts;
-  };
-
-  [[nodiscard]] PendingAttempt take_attempt(AttemptId id);
-  void refuse_waiting_attempts();
 
   AttemptId last_attempt_;
   /// Keyed by AttemptId.
   boost::unordered_flat_map<std::uint64_t, PendingAttempt> attempts_;
-  boost::unordered_flat_map<std::uint64_t, Sender> senders_;
+
   std::vector<ReplyHandler> overloaded_handlers_;
   ReplyCounters counters_;
 };

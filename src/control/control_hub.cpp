@@ -154,11 +154,9 @@ std::string ControlHub::generate_request_id(std::string_view prefix) {
   return fmt::format("{}-{}-{}", prefix, state_->process_id, ++state_->generated_id_count);
 }
 
-void ControlHub::submit_request(Request request, LocalTime arrival, ReplyHandler on_reply,
+void ControlHub::submit_request(const Request& request, LocalTime arrival, ReplyHandler on_reply,
                                 std::uint64_t connection_id) {
-  const auto sender_id =
-      request.console.empty() ? connection_id : std::hash<std::string>()(request.console);
-  state_->attempts.add_request(sender_id, std::move(request), arrival, std::move(on_reply),
+  state_->attempts.add_request(connection_id, request, arrival, std::move(on_reply),
                                state_->stage_input());
 }
 
@@ -200,8 +198,7 @@ ControlInput ControlHub::take_input() {
 void ControlHub::deliver_replies(std::vector<AttemptReply> replies) {
   if (replies.empty()) return;
   boost::asio::post(state_->io_context, [this, replies = std::move(replies)] {
-    auto admitted = state_->attempts.finish_attempts(replies);
-    if (!admitted.empty()) move_elements(admitted, state_->stage_input().attempts);
+    state_->attempts.finish_attempts(replies);
   });
 }
 

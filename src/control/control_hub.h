@@ -84,7 +84,7 @@ class ControlHub {
 
   /// `request` must have passed validate_request. `on_reply` runs once, within 2 s of `arrival`.
   /// The sender is `request.console` or, if that is empty, `connection_id`.
-  void submit_request(Request request, LocalTime arrival, ReplyHandler on_reply,
+  void submit_request(const Request& request, LocalTime arrival, ReplyHandler on_reply,
                       std::uint64_t connection_id = 0);
   /// Bypasses the log. The reply is kAcknowledged once the sink has executed the command.
   void submit_sink_command(SinkVerb verb, NodeId player, ReplyHandler on_reply);

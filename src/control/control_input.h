@@ -9,12 +9,13 @@
 #include "model/request.h"
 #include "model/timecode_reading.h"
 
+#include "wire/operation_codec.h"
+
 namespace cuelock {
 
 struct ControlAttempt {
   AttemptId id;
-  /// Has passed validate_request.
-  Request request;
+  EncodedRequest request;
   /// When the kernel received the last bytes of the request.
   LocalTime arrival;
 };

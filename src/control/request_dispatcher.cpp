@@ -173,8 +173,7 @@ void RequestDispatcher::submit_batch(const Route& route, RequestBatch batch, con
   for (std::size_t index = 0; index < batch.requests.size(); ++index) {
     if (auto& request = batch.requests[index]) {
       auto handler = PendingResponse::make_handler(response, index, request->request_id);
-      hub_.submit_request(std::move(*request), caller.arrival, std::move(handler),
-                          caller.connection_id);
+      hub_.submit_request(*request, caller.arrival, std::move(handler), caller.connection_id);
     } else {
       auto version =
           route.endpoint == Endpoint::kMedia ? request.error().missing_version : std::nullopt;

@@ -43,9 +43,16 @@ bool EventLoop::wait_for_input() {
                                      {notifier_.get_descriptor(), POLLIN},
                                      {termination_.get_descriptor(), POLLIN},
                                      {transport_.get_probe_descriptor()}}};
-  const auto timeout = to_timespec(context_.wake_time - read_monotonic_clock());
-  const int result = ::ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
-  if (errno != EINTR) check_system_call(result, "ppoll");
+
+  // Deferred messages leave while there is nothing else to do.
+  for (bool sending = true; sending;) {
+    sending = transport_.send_deferred();
+    const auto remaining = context_.wake_time - read_monotonic_clock();
+    const auto timeout = to_timespec(sending ? Duration() : remaining);
+    const int result = ::ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
+    if (errno != EINTR) check_system_call(result, "ppoll");
+    sending = sending && result == 0 && remaining > Duration();
+  }
   if (descriptors[1].revents != 0) notifier_.consume_notifications();
   has_probe_error_ = descriptors[3].revents != 0;
   return descriptors[2].revents == 0;

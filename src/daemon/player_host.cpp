@@ -30,13 +30,16 @@ class MeasuredRenderer final : public Renderer {
 /// Players that share a machine render in turn. If they all started together, they would occupy
 /// every core for several milliseconds of each tick, and every cue would wait for that.
 Duration get_render_offset(const ClusterConfig& config, NodeId id) {
-  constexpr Duration kMaxInterval = 100us;
+  constexpr Duration kTickOverhead = 200us;
   if (!config.split_player_cores) return {};
   const auto& rig = config.rig;
   const auto player_count = static_cast<std::int64_t>(rig.surfaces.size() * kSlotCount);
   const auto rank = static_cast<std::int64_t>((rig.get_slot(id) * rig.surfaces.size()) +
                                               rig.get_surface(id).value);
-  return rank * std::min(kMaxInterval, rig.get_render_window() / 2 / player_count);
+  // This interval keeps half of the cores free.
+  const auto interval =
+      2 * ((1us * config.decode_us) + kTickOverhead) / std::thread::hardware_concurrency();
+  return rank * std::min<Duration>(interval, rig.get_render_window() / 2 / player_count);
 }
 
 }  // namespace

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMaxReceiveDuration = 300us;
 /// Padding a message this long to a full datagram costs less than ending its train.
 constexpr std::size_t kMinPaddedBytes = 512;
+constexpr int kDeferredRoutesPerCall = 8;
 constexpr Duration kWarningInterval = 10s;
 
 sockaddr_in get_deferred_address(sockaddr_in address) {
@@ -99,8 +100,7 @@ void Transport::handle_datagram(Node& node, std::string_view datagram, LocalTime
 
 void Transport::send_messages() {
   if (context_.outbox.empty()) return;
-  ++flush_number_;
-  std::vector<const Route*> routes;
+  std::vector<Route*> routes;
   const Message* previous = nullptr;
   std::shared_ptr<const std::string> encoded;
   for (const auto& [destination, message, delivery] : context_.outbox) {
@@ -108,24 +108,34 @@ void Transport::send_messages() {
       encoded = std::make_shared<const std::string>(encode_message(*message));
     }
     auto& route = get_route(destination, delivery);
-    if (std::exchange(route.flush_number, flush_number_) != flush_number_) {
+    if (!std::exchange(route.is_queued, true)) {
       route.messages.clear();
-      routes.push_back(&route);
+      delivery == Delivery::kDeferred ? deferred_routes_.push_back(&route)
+                                      : routes.push_back(&route);
     }
     route.messages.push_back(encoded);
   }
   // Each train is sent as soon as it is sealed, so its receiver works while the next is prepared.
-  for (const auto* route : routes) transmit_messages(*route);
+  for (auto* route : routes) transmit_messages(*route);
   context_.outbox.clear();
 }
 
-void Transport::transmit_messages(const Route& route) {
+bool Transport::send_deferred() {
+  for (int count = 0; count < kDeferredRoutesPerCall && !deferred_routes_.empty(); ++count) {
+    transmit_messages(*deferred_routes_.front());
+    deferred_routes_.pop_front();
+  }
+  return !deferred_routes_.empty();
+}
+
+void Transport::transmit_messages(Route& route) {
+  route.is_queued = false;
   for (const auto& message : route.messages) {
     const bool continues_train =
         &message != &route.messages.back() && message->size() >= kMinPaddedBytes;
     channel_.seal_message(route.destination, *message, continues_train, send_buffer_);
     if (continues_train) continue;
-    socket_.send_train(route.address, send_buffer_);
+    route.socket->send_train(route.address, send_buffer_);
     send_buffer_.clear();
   }
 }

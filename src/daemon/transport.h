@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -20,8 +21,10 @@ class Transport {
 
   /// Delivers the waiting messages, and sets `context.now` to a time before which no other arrived.
   void receive_messages(Node& node);
-  /// Sends and clears the outbox.
+  /// Empties the outbox: sends the urgent messages and queues the deferred ones.
   void send_messages();
+  /// Sends a few of the queued messages. Returns whether any remain.
+  bool send_deferred();
 
   /// Call this when the probe socket has an error.
   void receive_probe_error(Node& node);
@@ -39,13 +42,13 @@ class Transport {
     /// The messages of the last flush that had any for this route. They are sent again if the peer
     /// turns out to have restarted, which saves the protocol a timeout.
     std::vector<std::shared_ptr<const std::string>> messages;
-    std::uint64_t flush_number = 0;
+    bool is_queued = false;
   };
 
   /// Returns whether more datagrams that arrived before `deadline` may be waiting.
   bool receive_batch(Node& node, Delivery delivery, LocalTime deadline);
   void handle_datagram(Node& node, std::string_view datagram, LocalTime arrival, Delivery delivery);
-  void transmit_messages(const Route& route);
+  void transmit_messages(Route& route);
   Route& get_route(NodeId destination, Delivery delivery) {
     return routes_.at(destination.value).at(static_cast<std::size_t>(delivery));
   }
@@ -58,7 +61,7 @@ class Transport {
   std::optional<UdpSocket> probe_socket_;  ///< Only voters have one.
   SecureChannel channel_;
 
-  std::uint64_t flush_number_ = 0;
+  std::deque<Route*> deferred_routes_;
   std::string send_buffer_;
   LocalTime next_warning_time_ = kDistantPast;
 };

@@ -55,7 +55,13 @@ void FeedPublisher::publish_entries(VoterSet healthy_voters, bool is_leader, Log
       sink_position_ = log_.get_position(
           send_entries(context_, context_.rig.get_sink(), log_, after, *target, release));
     if (sink_position_ != target) context_.wake_at(context_.now + kTrainInterval);
+    // Everything else waits for the leader's entries, so they leave before it projects them.
+    if (is_leader && !std::exchange(players_postponed_, true)) {
+      context_.wake_at(context_.now);
+      return;
+    }
   }
+  players_postponed_ = false;
 
   const auto target = find_target(player_position_, false);
   if (!target) return;

@@ -35,6 +35,7 @@ class FeedPublisher {
   /// How far the entries have been published.
   LogPosition sink_position_;
   LogPosition player_position_;
+  bool players_postponed_ = false;
 };
 
 }  // namespace cuelock

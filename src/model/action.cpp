@@ -49,12 +49,4 @@ std::uint64_t hash_actions(const std::vector<Action>& actions, std::uint64_t has
   return hash;
 }
 
-std::size_t estimate_encoded_size(const std::vector<Action>& actions) {
-  constexpr std::size_t kActionOverheadBytes = 18;
-  std::size_t size = 0;
-  for (const auto& action : actions)
-    size += kActionOverheadBytes + action.surfaces.get_bitmap().size();
-  return size;
-}
-
 }  // namespace cuelock

@@ -33,6 +33,5 @@ struct Action {
 /// Accepts an empty vector.
 [[nodiscard]] Result<> validate_actions(const std::vector<Action>& actions, const Rig& rig);
 [[nodiscard]] std::uint64_t hash_actions(const std::vector<Action>& actions, std::uint64_t hash);
-[[nodiscard]] std::size_t estimate_encoded_size(const std::vector<Action>& actions);
 
 }  // namespace cuelock

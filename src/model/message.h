@@ -85,16 +85,14 @@ struct Handover {
   Term term;
 };
 
-struct ReceivedRequest {
-  Request request;
-  ShowFrame received_frame;
-  /// The receiving voter's scope of request ids. A copy in this or a later scope is a duplicate.
-  std::int64_t received_scope = 0;
-};
-
 /// Requests for the leader to stamp. There is no reply: the sender reads the outcomes in its log.
 struct ForwardedRequests {
-  std::vector<ReceivedRequest> requests;
+  ShowFrame received_frame;
+  /// The scope of the request ids on the receiving voter. A copy in a later one is a duplicate too.
+  std::int64_t scope = 0;
+  /// The size of each EncodedRequest::bytes, and their concatenation.
+  std::vector<std::size_t> sizes;
+  std::string payloads;
 };
 
 /// From a reader's voter to all others, so that a new leader is already locked.
@@ -211,6 +209,12 @@ struct FeedUpdate {
   SharedBytes projection;
 };
 
+/// Asks a voter to announce `release` to `players`, so that several nodes share the wake-ups.
+struct RelayedRelease {
+  LogPosition release;
+  std::vector<NodeId> players;
+};
+
 struct FetchRequest {
   /// Positions in the sender's log, its last one first. The reply starts after the first that the
   /// receiver has too.
@@ -264,6 +268,6 @@ using Message =
     std::variant<VoteRequest, VoteReply, AppendRequest, AppendReply, Handover, ForwardedRequests,
                  ReleaseRequest, ReleaseReport, SinkStatus, FeedUpdate, FetchRequest, FrameRecord,
                  PlayerReport, Tally, RecordRequest, ClockProbe, ClockReply, Snapshot, MediaReport,
-                 TimecodeReport, OutputReport, SinkCommand, SinkCommandReply>;
+                 TimecodeReport, OutputReport, SinkCommand, SinkCommandReply, RelayedRelease>;
 
 }  // namespace cuelock

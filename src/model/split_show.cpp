@@ -7,6 +7,7 @@ namespace {
 /// A part takes each voter about as long as a burst of cues, so a load delays no cue by more.
 constexpr std::size_t kPartBytes = 48U << 10U;
 constexpr std::size_t kCueOverheadBytes = 12;
+constexpr std::size_t kActionOverheadBytes = 18;
 
 std::uint64_t hash_show(const Show& show) {
   auto hash = hash_bytes(show.name);
@@ -40,8 +41,9 @@ std::vector<Show> make_fragments(const Show& show) {
         byte_count = 0;
       }
       fragments.back().lists.back().cues.push_back(cue);
-      byte_count += kCueOverheadBytes + cue.number.size() + cue.label.size() +
-                    estimate_encoded_size(cue.actions);
+      byte_count += kCueOverheadBytes + cue.number.size() + cue.label.size();
+      for (const auto& action : cue.actions)
+        byte_count += kActionOverheadBytes + action.surfaces.get_bitmap().size();
     }
   }
   return fragments;

@@ -11,6 +11,9 @@ namespace {
 
 /// A cue within this time is imminent: its first media frame is loaded before it is held.
 constexpr Duration kMediaHorizon = 500ms;
+/// In a denser sequence the horizon is shorter, so that the cache keeps room for the playing
+/// layers.
+constexpr std::size_t kMaxMediaNeedCount = 4 * kLayerCount;
 
 /// Reports announce a player that sends no records yet. Afterwards the sink asks when it needs one.
 constexpr Duration kStartupReportInterval = 20ms;
@@ -78,14 +81,13 @@ void Player::poll() {
   feed_.poll(release_);
 
   const auto* estimate = clock_.get_estimate();
-  auto frame = std::max(
-      ShowFrame(1), estimate != nullptr ? context_.rig.get_render_frame(
-                                              estimate->to_show_time(context_.now) - render_offset_)
-                                        : ShowFrame());
+  if (estimate == nullptr) return;
+  auto frame = std::max(ShowFrame(1), context_.rig.get_render_frame(
+                                          estimate->to_show_time(context_.now) - render_offset_));
   // A small correction of the clock across a frame boundary does not render a frame twice.
   if (record_ && record_->show_frame == frame + 1) frame = record_->show_frame;
   report_progress(frame);
-  if (estimate != nullptr && caught_up_) {
+  if (caught_up_) {
     render_frame(frame);
     if (std::exchange(compacted_frame_, frame) != frame) feed_.compact_log(release_);
     context_.wake_at(
@@ -153,6 +155,7 @@ LogPosition Player::find_held_position(ShowFrame frame) {
       std::exchange(media_needs_key_, key) != key) {
     media_needs_ =
         timeline_.list_media_needs(frame + context_.rig.frame_rate.count_frames(kMediaHorizon));
+    media_needs_.resize(std::min(media_needs_.size(), kMaxMediaNeedCount));
   }
   std::erase_if(media_needs_,
                 [&](const MediaNeed& need) { return media_.request_frame(need.position); });

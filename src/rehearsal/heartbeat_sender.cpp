@@ -34,6 +34,7 @@ void HeartbeatSender::send_until(LocalTime deadline) {
     transport_.receive_messages(*this);
     poll();
     transport_.send_messages();
+    transport_.send_deferred();
   }
 }
 

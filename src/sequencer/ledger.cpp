@@ -37,16 +37,20 @@ Ledger::Ledger(NodeContext& context, const Log& log)
   follow_log();
 }
 
-const RequestRecord* Ledger::find_record(const Request& request,
-                                         std::int64_t received_scope) const {
-  if (has_verb(request, changes_performance))
-    return requests_.find_record(request.request_id, kPermanentScope, kPermanentScope);
+const RequestRecord* Ledger::find_record(const WideHash& id_hash, std::int64_t scope) const {
   // The earliest scope decides: in a later one, another request may have the same id.
-  const auto last_scope = state_.request_scope;
-  for (auto scope = std::min(received_scope, last_scope); scope <= last_scope; ++scope) {
-    if (const auto* record = requests_.find_record(request.request_id, scope, scope)) return record;
+  for (const auto last = scope == kPermanentScope ? scope : state_.request_scope; scope <= last;
+       ++scope) {
+    if (const auto* record = requests_.find_record(id_hash, scope, scope)) return record;
   }
   return nullptr;
+}
+
+StampedRequest Ledger::read_request(const UndecidedRequest& undecided) const {
+  auto stamped = std::get<StampedRequest>(decode_entry(log_.get_entry(undecided.index)));
+  stamped.assigned_frame = undecided.assigned_frame;
+  if (undecided.skipped_surfaces) stamped.skipped_surfaces = *undecided.skipped_surfaces;
+  return stamped;
 }
 
 void Ledger::follow_log() {
@@ -63,9 +67,9 @@ void Ledger::restore_checkpoint() {
   position_ = checkpoints_.empty() ? LogPosition() : checkpoints_.back().position;
   state_ = checkpoints_.empty() ? LedgerState(context_.rig) : checkpoints_.back().state;
   requests_.truncate_after(position_.index);
-  for (const auto& [index, record, stamped] : state_.undecided) {
-    record->decision_index = {};
-    record->set_reply(stamped, ReplyStatus::kUnconfirmed);
+  for (const auto& undecided : state_.undecided) {
+    undecided.record->decision_index = {};
+    undecided.record->set_reply(read_request(undecided), ReplyStatus::kUnconfirmed);
   }
 }
 
@@ -85,8 +89,8 @@ void Ledger::apply_appended(Operation operation) {
 }
 
 void Ledger::decide_request(RequestRecord& record, const StampedRequest& stamped,
-                            ReplyStatus status, const Refusal& failure) const {
-  record.decision_index = position_.index;
+                            ReplyStatus status, const Refusal& failure) {
+  state_.last_decision_index = record.decision_index = position_.index;
   record.set_reply(stamped, status, failure);
 }
 
@@ -114,7 +118,7 @@ void Ledger::apply_operation(StampedRequest& stamped) {
       state_.last_chase_input_index = position_.index;
   }
   state_.schedule_budget.add_request(position_.index, stamped);
-  state_.undecided.push_back({position_.index, &record, std::move(stamped)});
+  state_.undecided.push_back({position_.index, &record, stamped.assigned_frame});
 }
 
 void Ledger::apply_untimed(Request& request) {
@@ -144,7 +148,9 @@ void Ledger::apply_operation(const Reschedule& reschedule) {
   state_.release_index = std::max(state_.release_index, reschedule.release_index);
   state_.minimum_frame = std::max(state_.minimum_frame, reschedule.frame);
   state_.transport = state_.decided_transport;
-  for (auto& [index, record, stamped] : std::exchange(state_.undecided, {})) {
+  for (auto& undecided : std::exchange(state_.undecided, {})) {
+    auto& [index, record, assigned_frame, skipped_surfaces] = undecided;
+    auto stamped = read_request(undecided);
     if (const auto* refusal = reschedule.find_refusal(index)) {
       decide_request(*record, stamped, ReplyStatus::kRefused, *refusal);
       state_.media_switches.erase(index);
@@ -152,13 +158,15 @@ void Ledger::apply_operation(const Reschedule& reschedule) {
       continue;
     }
     if (index > reschedule.release_index) {
-      stamped.assigned_frame = std::max(stamped.assigned_frame, reschedule.frame);
+      assigned_frame = stamped.assigned_frame = std::max(assigned_frame, reschedule.frame);
       stamped.skipped_surfaces =
           stamped.skipped_surfaces | (stamped.get_addressed_surfaces() & reschedule.out_of_service);
+      if (!stamped.skipped_surfaces.empty())
+        skipped_surfaces = std::make_shared<SurfaceSet>(stamped.skipped_surfaces);
       record->set_reply(stamped, ReplyStatus::kUnconfirmed);
     }
     apply_resolution(state_.transport, stamped);
-    state_.undecided.push_back({index, record, std::move(stamped)});
+    state_.undecided.push_back(std::move(undecided));
   }
 }
 
@@ -168,18 +176,22 @@ void Ledger::apply_operation(const Outcome& outcome) {
   state_.release_index = std::max(state_.release_index, outcome.last_index);
   for (auto& undecided = state_.undecided;
        !undecided.empty() && undecided.front().index <= outcome.last_index; undecided.pop_front()) {
-    const auto& [index, record, stamped] = undecided.front();
-    state_.schedule_budget.apply_decision(index, stamped);
-    apply_resolution(state_.decided_transport, stamped);
-    if (stamped.request_scope == kPermanentScope) ++state_.request_scope;
+    const auto index = undecided.front().index;
+    auto& record = *undecided.front().record;
+    state_.last_decision_index = record.decision_index = position_.index;
     const auto unconfirmed =
         std::ranges::lower_bound(outcome.unconfirmed_cues, index, {}, &UnconfirmedCue::index);
     if (unconfirmed != outcome.unconfirmed_cues.end() && unconfirmed->index == index) {
-      decide_request(*record, stamped, ReplyStatus::kUnconfirmed,
-                     {.dark_surfaces = unconfirmed->surfaces});
+      record.set_reply(read_request(undecided.front()), ReplyStatus::kUnconfirmed,
+                       {.dark_surfaces = unconfirmed->surfaces});
     } else {
-      decide_request(*record, stamped, ReplyStatus::kAcknowledged);
+      record.set_acknowledged();
     }
+    if (record.is_cue) continue;
+    const auto stamped = read_request(undecided.front());
+    state_.schedule_budget.apply_decision(index, stamped);
+    apply_resolution(state_.decided_transport, stamped);
+    if (stamped.request_scope == kPermanentScope) ++state_.request_scope;
   }
 }
 

@@ -8,14 +8,18 @@
 #include "model/node.h"
 #include "sequencer/request_table.h"
 #include "sequencer/schedule_budget.h"
+#include "wire/operation_codec.h"
 
 namespace cuelock {
 
+/// Small, because a voter's caches are cold by the time of the Outcome. Ledger::read_request gives
+/// the rest.
 struct UndecidedRequest {
   LogIndex index;
   RequestRecord* record = nullptr;
-  /// With every later Reschedule applied.
-  StampedRequest stamped;
+  /// These two have every later Reschedule applied. The second is null if none has changed it.
+  ShowFrame assigned_frame;
+  std::shared_ptr<const SurfaceSet> skipped_surfaces;
 };
 
 /// What a voter derives from its whole log, uncommitted entries included, apart from the table of
@@ -26,6 +30,8 @@ struct LedgerState {
   /// Timed requests that no Outcome covers yet.
   std::deque<UndecidedRequest> undecided;
   LogIndex decided_index;
+  /// The last entry that has decided any request.
+  LogIndex last_decision_index;
   /// The highest index that an entry declares released.
   LogIndex release_index;
   /// No later cue is stamped before this frame, so immediate cues run in log order.
@@ -70,11 +76,12 @@ class Ledger {
   /// The same for a log that has only gained `operation`, without decoding it.
   void apply_appended(Operation operation);
 
+  [[nodiscard]] bool is_current() const { return position_ == log_.get_last_position(); }
   [[nodiscard]] const LedgerState& get_state() const { return state_; }
   [[nodiscard]] const RequestTable& get_requests() const { return requests_; }
-  /// The record of the first attempt at `request`, which reached a voter in `received_scope`.
-  [[nodiscard]] const RequestRecord* find_record(const Request& request,
-                                                 std::int64_t received_scope) const;
+  /// The record of a request that reached a voter in `scope`, if the log has it.
+  [[nodiscard]] const RequestRecord* find_record(const WideHash& id_hash, std::int64_t scope) const;
+  [[nodiscard]] StampedRequest read_request(const UndecidedRequest& undecided) const;
   [[nodiscard]] ShowInputs get_show_inputs() const {
     return {context_.rig, *state_.shows.get_loaded(), state_.transport, state_.get_media()};
   }
@@ -96,7 +103,7 @@ class Ledger {
   void apply_operation(const HostAssignment& /*unused*/) {}
   void apply_untimed(Request& request);
   void decide_request(RequestRecord& record, const StampedRequest& stamped, ReplyStatus status,
-                      const Refusal& failure = {}) const;
+                      const Refusal& failure = {});
 
   NodeContext& context_;
   const Log& log_;

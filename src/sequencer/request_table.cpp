@@ -1,6 +1,13 @@
 #include "sequencer/request_table.h"
 
 namespace cuelock {
+namespace {
+
+WideHash make_key(const WideHash& id_hash, std::int64_t scope) {
+  return {id_hash.front() + scope, id_hash.back()};
+}
+
+}  // namespace
 
 void RequestRecord::set_reply(const StampedRequest& stamped, ReplyStatus status,
                               const Refusal& failure) {
@@ -41,8 +48,8 @@ RequestRecord& RequestTable::add_record(LogIndex index, const StampedRequest& st
   record.fingerprint = compute_fingerprint(stamped.request);
   record.log_index = index;
   record.is_cue = std::holds_alternative<Cue>(stamped.request.command);
-  const auto& key =
-      keys_.emplace_back(hash_bytes_wide(stamped.request.request_id, stamped.request_scope));
+  const auto& key = keys_.emplace_back(
+      make_key(hash_bytes_wide(stamped.request.request_id), stamped.request_scope));
   shards_[key.back() % kShardCount][key] = &record;
   return record;
 }
@@ -54,11 +61,10 @@ void RequestTable::truncate_after(LogIndex last) {
   }
 }
 
-const RequestRecord* RequestTable::find_record(const std::string& request_id,
-                                               std::int64_t first_scope,
+const RequestRecord* RequestTable::find_record(const WideHash& id_hash, std::int64_t first_scope,
                                                std::int64_t last_scope) const {
   for (auto scope = last_scope; scope >= first_scope; --scope) {
-    const auto key = hash_bytes_wide(request_id, scope);
+    const auto key = make_key(id_hash, scope);
     const auto& shard = shards_[key.back() % kShardCount];
     if (const auto found = shard.find(key); found != shard.end()) return found->second;
   }

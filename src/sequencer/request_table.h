@@ -21,6 +21,7 @@ class RequestRecord {
   /// Sets the reply to `stamped`, which has every Reschedule applied. `failure` gives the reason,
   /// surfaces and players of a refusal, or the surfaces that did not confirm.
   void set_reply(const StampedRequest& stamped, ReplyStatus status, const Refusal& failure = {});
+  void set_acknowledged() { status_ = ReplyStatus::kAcknowledged; }
   [[nodiscard]] Reply get_reply() const;
 
  private:
@@ -40,9 +41,9 @@ class RequestTable {
   RequestRecord& add_record(LogIndex index, const StampedRequest& stamped);
   void truncate_after(LogIndex last);
 
-  /// The latest record of `request_id` in the scopes from `first_scope` to `last_scope`.
-  [[nodiscard]] const RequestRecord* find_record(const std::string& request_id,
-                                                 std::int64_t first_scope,
+  /// The latest record of the request id with `id_hash` in the scopes from `first_scope` to
+  /// `last_scope`.
+  [[nodiscard]] const RequestRecord* find_record(const WideHash& id_hash, std::int64_t first_scope,
                                                  std::int64_t last_scope) const;
   [[nodiscard]] const std::deque<RequestRecord>& get_records() const { return records_; }
 

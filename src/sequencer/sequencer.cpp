@@ -8,6 +8,8 @@ constexpr Duration kSinkTimeout = 250ms;
 /// Time for the report of a release made just before the cutoff to arrive.
 constexpr Duration kReportDelay = 1ms;
 constexpr std::size_t kMaxUndecidedCount = 8192;
+/// The leader sends its entries and heartbeats before it stamps more.
+constexpr std::size_t kMaxBatchCount = 1000;
 /// A batch of any size costs two syncs and up to two wake-ups per surface. The gap between batches
 /// therefore grows, from a sixth of this interval after a quiet period to all of it.
 constexpr Duration kSustainedBatchInterval = 4ms;
@@ -27,9 +29,11 @@ Sequencer::Sequencer(NodeContext& context, VoterStore& store, Ledger& ledger,
       request_{.leader = context.id, .round = {store.get_term(), 1}},
       release_index_(std::max(release_index, ledger.get_state().release_index)) {}
 
-void Sequencer::submit_request(ReceivedRequest received) {
-  if (ledger_.get_state().undecided.size() + queued_requests_.size() >= kMaxUndecidedCount) return;
-  queued_requests_.push_back(std::move(received));
+void Sequencer::submit_requests(ForwardedRequests requests) {
+  if (queued_requests_.empty()) queued_count_ = 0;
+  if (ledger_.get_state().undecided.size() + queued_count_ >= kMaxUndecidedCount) return;
+  queued_count_ += requests.sizes.size();
+  queued_requests_.push_back(std::move(requests));
 }
 
 void Sequencer::stamp_batch() {
@@ -38,11 +42,27 @@ void Sequencer::stamp_batch() {
   sustained_time_ = std::max(sustained_time_, context_.now) + kSustainedBatchInterval;
   next_batch_time_ = context_.now + (sustained_time_ - context_.now) / kBatchGapDivisor;
   const auto inputs = get_stamp_inputs();
-  for (auto& received : queued_requests_) {
-    if (received.received_scope > ledger_.get_state().request_scope ||
-        ledger_.find_record(received.request, received.received_scope) != nullptr)
+  std::size_t count = 0;
+  for (; !queued_requests_.empty() && count < kMaxBatchCount; queued_requests_.pop_front()) {
+    stamp_requests(queued_requests_.front(), inputs);
+    count += queued_requests_.front().sizes.size();
+  }
+  queued_count_ -= count;
+  if (queued_requests_.empty()) return;
+  next_batch_time_ = context_.now;
+  context_.wake_at(next_batch_time_);
+}
+
+void Sequencer::stamp_requests(const ForwardedRequests& requests, const StampInputs& inputs) {
+  // The sender has seen a change of performance that this leader has yet to decide again.
+  if (requests.scope > ledger_.get_state().request_scope) return;
+  std::string_view payloads = requests.payloads;
+  for (const auto size : requests.sizes) {
+    auto request = decode_request_bytes(payloads.substr(0, size));
+    payloads.remove_prefix(size);
+    if (ledger_.find_record(hash_bytes_wide(request.request_id), requests.scope) != nullptr)
       continue;
-    auto operation = stamp_request(std::move(received), inputs);
+    auto operation = stamp_request(std::move(request), requests.received_frame, inputs);
     const auto* refused = std::get_if<RefusedRequest>(&operation);
     // A refusal is final, so it must not rest on reports that have merely not arrived yet.
     if (refused != nullptr && refused->refusal.reason == RefusalReason::kMediaMissing &&
@@ -50,10 +70,10 @@ void Sequencer::stamp_batch() {
       continue;
     append_operation(std::move(operation));
   }
-  queued_requests_.clear();
 }
 
 void Sequencer::receive_report(NodeId sender, const ReleaseReport& report) {
+  ledger_.follow_log();
   link_.observe_report(sender);
   if (report.round != request_.round) return;
   if (is_round_open() && report.sink_incarnation != request_.sink_incarnation) {
@@ -79,6 +99,7 @@ void Sequencer::receive_report(NodeId sender, const ReleaseReport& report) {
 }
 
 void Sequencer::log_takeovers(const SinkStatus& status) {
+  ledger_.follow_log();
   TakeoverList list;
   for (SurfaceId id; id.value < status.surfaces.size(); ++id) {
     const auto& surface = status.surfaces[id.value];
@@ -159,11 +180,11 @@ void Sequencer::append_outcome(Outcome outcome) {
     return;
   }
   outcome.settled_frame = context_.rig.frame_rate.get_frame_at(get_stamp_inputs().now);
-  for (const auto& [index, record, stamped] : ledger.undecided) {
-    if (index <= outcome.last_index) continue;
-    outcome.settled_frame = std::min(outcome.settled_frame, stamped.assigned_frame - 1);
+  for (const auto& undecided : ledger.undecided) {
+    if (undecided.index <= outcome.last_index) continue;
+    outcome.settled_frame = std::min(outcome.settled_frame, undecided.assigned_frame - 1);
   }
-  append_operation(std::move(outcome));
+  store_.append_operation(std::move(outcome));
 }
 
 void Sequencer::update_optional_surfaces() {
@@ -181,16 +202,17 @@ void Sequencer::update_optional_surfaces() {
 void Sequencer::check_unreleased_requests() {
   std::optional<ShowFrame> earliest_frame;
   const bool any_dark = !dark_surfaces_.empty();
-  for (const auto& [index, record, stamped] : ledger_.get_state().undecided) {
-    if (index <= release_index_) continue;
-    if (any_dark && !(stamped.get_required_surfaces() & dark_surfaces_).empty()) {
+  for (const auto& undecided : ledger_.get_state().undecided) {
+    if (undecided.index <= release_index_) continue;
+    if (any_dark &&
+        !(ledger_.read_request(undecided).get_required_surfaces() & dark_surfaces_).empty()) {
       // This request would block every later one until its cutoff.
       context_.record_event("required_surface_went_dark");
       start_round();
       return;
     }
     earliest_frame =
-        std::min(stamped.assigned_frame, earliest_frame.value_or(stamped.assigned_frame));
+        std::min(undecided.assigned_frame, earliest_frame.value_or(undecided.assigned_frame));
   }
   if (!earliest_frame) return;
   const auto cutoff =

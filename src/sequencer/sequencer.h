@@ -19,9 +19,9 @@ class Sequencer {
   Sequencer(NodeContext& context, VoterStore& store, Ledger& ledger, const ClockFollower& clock,
             const MediaTable& media_table, LogIndex release_index);
 
-  /// Queues a request for the next batch. It is dropped if it is a duplicate or cannot be stamped
+  /// Queues requests for the next batch. One is dropped if it is a duplicate or cannot be stamped
   /// now; the voter that received it repeats it until it is in the log.
-  void submit_request(ReceivedRequest received);
+  void submit_requests(ForwardedRequests requests);
   /// Requires that the log has `report.release`.
   void receive_report(NodeId sender, const ReleaseReport& report);
   void log_takeovers(const SinkStatus& status);
@@ -38,6 +38,7 @@ class Sequencer {
 
   LogIndex append_operation(Operation operation);
   void stamp_batch();
+  void stamp_requests(const ForwardedRequests& requests, const StampInputs& inputs);
   void start_round();
   void append_reschedule(Incarnation sink_incarnation);
   void append_outcome(Outcome outcome);
@@ -59,7 +60,8 @@ class Sequencer {
   int miss_count_ = 0;
 
   std::int64_t report_sequence_ = 0;
-  std::vector<ReceivedRequest> queued_requests_;
+  std::deque<ForwardedRequests> queued_requests_;
+  std::size_t queued_count_ = 0;
   LocalTime next_batch_time_ = kDistantPast;
   /// When the batches so far would end at the sustained rate.
   LocalTime sustained_time_ = kDistantPast;

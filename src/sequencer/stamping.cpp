@@ -60,8 +60,8 @@ std::optional<Refusal> stamp_command(const Cue& cue, StampedRequest& stamped,
 
 std::optional<Refusal> stamp_command(const Cancel& cancel, StampedRequest& stamped,
                                      const StampInputs& inputs) {
-  const auto* record =
-      inputs.ledger.get_requests().find_record(cancel.target_request_id, 0, stamped.request_scope);
+  const auto* record = inputs.ledger.get_requests().find_record(
+      hash_bytes_wide(cancel.target_request_id), 0, stamped.request_scope);
   if (record == nullptr || !record->is_cue || record->get_reply().status == ReplyStatus::kRefused) {
     return Refusal{RefusalReason::kUnknownTarget};
   }
@@ -122,6 +122,13 @@ void assign_frames(StampedRequest& stamped, ShowFrame received_frame, const Stam
       std::max({stamped.requested_frame, stamped.received_frame + rig.lead_frames,
                 rig.get_first_open_frame(inputs.now + kMinReleaseBudget),
                 inputs.ledger.get_state().minimum_frame});
+  // A request that has already waited for a whole lead is not worth the risk of a missed cutoff.
+  if (const auto frame = rig.frame_rate.get_frame_at(inputs.now);
+      frame > stamped.received_frame + rig.lead_frames) {
+    stamped.assigned_frame = std::max(
+        stamped.assigned_frame,
+        std::min(frame + rig.lead_frames, stamped.requested_frame + request.max_delay_frames));
+  }
 }
 
 /// Finds the requests that were stamped on the assumption that a refused one would run.
@@ -159,13 +166,13 @@ class DependencyTracker {
 
 }  // namespace
 
-Operation stamp_request(ReceivedRequest received, const StampInputs& inputs) {
-  StampedRequest stamped{.request = std::move(received.request)};
+Operation stamp_request(Request request, ShowFrame received_frame, const StampInputs& inputs) {
+  StampedRequest stamped{.request = std::move(request)};
   const auto& ledger = inputs.ledger.get_state();
   const bool timed = is_timed(stamped.request);
   stamped.request_scope =
       has_verb(stamped.request, changes_performance) ? kPermanentScope : ledger.request_scope;
-  if (timed) assign_frames(stamped, received.received_frame, inputs);
+  if (timed) assign_frames(stamped, received_frame, inputs);
 
   auto refusal =
       std::visit([&](const auto& command) { return stamp_command(command, stamped, inputs); },
@@ -196,14 +203,15 @@ Reschedule make_reschedule(LogIndex release_index, int miss_count, const StampIn
       inputs.rig.get_first_open_frame(inputs.now + kMinReleaseBudget) + backoff_frames,
       inputs.ledger.get_state().out_of_service};
   DependencyTracker dependencies;
-  for (const auto& [index, record, stamped] : inputs.ledger.get_state().undecided) {
-    if (index <= release_index) continue;
+  for (const auto& undecided : inputs.ledger.get_state().undecided) {
+    if (undecided.index <= release_index) continue;
+    const auto stamped = inputs.ledger.read_request(undecided);
     auto refusal = dependencies.find_refusal(stamped);
     if (!refusal)
       refusal = find_refusal(stamped, std::max(stamped.assigned_frame, reschedule.frame), inputs);
     if (!refusal) continue;
     dependencies.add_refused(stamped);
-    reschedule.refused_entries.push_back({index, *refusal});
+    reschedule.refused_entries.push_back({undecided.index, *refusal});
   }
   return reschedule;
 }

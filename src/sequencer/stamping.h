@@ -17,7 +17,8 @@ struct StampInputs {
 };
 
 /// Returns a StampedRequest or a RefusedRequest.
-[[nodiscard]] Operation stamp_request(ReceivedRequest received, const StampInputs& inputs);
+[[nodiscard]] Operation stamp_request(Request request, ShowFrame received_frame,
+                                      const StampInputs& inputs);
 
 /// Anchors address no surface and may be deferred without limit, so they are never refused.
 [[nodiscard]] StampedRequest stamp_anchors(std::vector<ResolvedOperation> anchors,

@@ -6,11 +6,17 @@ namespace cuelock {
 namespace {
 
 constexpr Duration kReminderInterval = 2ms;
+/// The other players need a release only by the next cutoff. Waiting keeps the sink free for the
+/// confirmations, and lets one announcement cover several releases.
+constexpr Duration kMaxAnnouncementDelay = 6ms;
+/// Waking this many players takes longer than a hop through a voter.
+constexpr std::size_t kMinPlayersPerSender = 8;
 constexpr Duration kBlockingAlarmDelay = 250ms;
 
 }  // namespace
 
-void Announcer::poll(LogPosition limit, LogPosition release) {
+void Announcer::poll(LogPosition limit, LogPosition release, VoterSet healthy_voters,
+                     LocalTime next_cutoff) {
   if (release != update_.release || highest_limit_ <= release) progress_time_ = context_.now;
   highest_limit_ = std::max(highest_limit_, limit);
   const auto reminder_time = context_.now + kReminderInterval;
@@ -18,8 +24,15 @@ void Announcer::poll(LogPosition limit, LogPosition release) {
     next_reminder_time_ = std::min(next_reminder_time_, reminder_time);
   }
   if (std::exchange(update_.release, release) != release) {
-    announce_release();
+    wake_responders(healthy_voters);
+    announcement_time_ =
+        std::min({announcement_time_, next_cutoff, context_.now + kMaxAnnouncementDelay});
     next_reminder_time_ = reminder_time;
+  }
+  if (context_.check_deadline(announcement_time_)) {
+    announcement_time_ = kDistantFuture;
+    context_.multicast_message(players_.list_lagging_players({}, release, false),
+                               FeedUpdate{{}, release, release}, Delivery::kDeferred);
   }
   if (context_.now >= next_reminder_time_) {
     next_reminder_time_ = remind_blocking_surfaces() ? reminder_time : kDistantFuture;
@@ -27,16 +40,22 @@ void Announcer::poll(LogPosition limit, LogPosition release) {
   context_.wake_at(next_reminder_time_);
 }
 
-void Announcer::announce_release() {
+void Announcer::wake_responders(VoterSet healthy_voters) {
   const auto unconfirmed = confirmations_.get_missing_surfaces();
   auto players = players_.list_lagging_players({}, update_.release, false);
-  const auto deferred = std::ranges::stable_partition(players, [&](NodeId player) {
+  std::erase_if(players, [&](NodeId player) {
     const auto surface = context_.rig.get_surface(player);
-    return unconfirmed.contains(surface) &&
-           switcher_.get_statuses()[surface.value].is_responder(player);
+    return !unconfirmed.contains(surface) ||
+           !switcher_.get_statuses()[surface.value].is_responder(player);
   });
-  context_.multicast_message({players.begin(), deferred.begin()}, update_);
-  context_.multicast_message(deferred, update_, Delivery::kDeferred);
+  const auto share = std::max(kMinPlayersPerSender, players.size() / (healthy_voters.count() + 1));
+  for (const auto voter : context_.rig.list_nodes(Role::kVoter)) {
+    if (!healthy_voters[voter.value] || players.size() <= share) continue;
+    const auto first = players.end() - static_cast<std::ptrdiff_t>(share);
+    context_.send_message(voter, RelayedRelease{update_.release, {first, players.end()}});
+    players.erase(first, players.end());
+  }
+  context_.multicast_message(players, update_);
 }
 
 bool Announcer::remind_blocking_surfaces() {
@@ -48,7 +67,7 @@ bool Announcer::remind_blocking_surfaces() {
            (update_.target == update_.release ||
             players_.get_held_index(surface, update_.target) == update_.target.index);
   });
-  context_.multicast_message(players, update_);
+  send_repair(context_, players, update_);
   return !players.empty() || update_.target != update_.release;
 }
 

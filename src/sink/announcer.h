@@ -18,7 +18,7 @@ class Announcer {
       : context_(context), players_(players), switcher_(switcher), confirmations_(confirmations) {}
 
   /// Announces a new `release`, and reminds the surfaces that delay a hold or a confirmation.
-  void poll(LogPosition limit, LogPosition release);
+  void poll(LogPosition limit, LogPosition release, VoterSet healthy_voters, LocalTime next_cutoff);
   /// Called when the players start to render a frame.
   void start_tick() { tick_release_ = update_.release; }
   /// Repairs lost announcements. Called a few times per tick, after the players have reported.
@@ -28,7 +28,7 @@ class Announcer {
   [[nodiscard]] std::vector<SurfaceStatus> get_surface_statuses() const;
 
  private:
-  void announce_release();
+  void wake_responders(VoterSet healthy_voters);
   /// Returns whether another reminder may be needed, if only for a player that is not ready yet.
   bool remind_blocking_surfaces();
 
@@ -41,6 +41,7 @@ class Announcer {
   /// The highest limit of any round, and since when it has been waiting without a new release.
   LogPosition highest_limit_;
   LocalTime progress_time_;
+  LocalTime announcement_time_ = kDistantFuture;
   LocalTime next_reminder_time_ = kDistantFuture;
 };
 

@@ -14,6 +14,10 @@ void ConfirmationTracker::add_request(const TimedRequest& request) {
                                 OpenCue{request.key.frame, request.stamp_index, surfaces});
 }
 
+void ConfirmationTracker::add_release(LogIndex index) {
+  releases_.insert(index);
+}
+
 SurfaceSet ConfirmationTracker::get_missing_surfaces() const {
   SurfaceSet missing;
   for (const auto& [index, cue] : open_cues_) missing = missing | cue.missing_surfaces;
@@ -51,6 +55,7 @@ void ConfirmationTracker::close_tick(ShowFrame tick, const SurfaceSet& presented
 }
 
 void ConfirmationTracker::forget_decided(LogIndex decided_index) {
+  releases_.erase(releases_.begin(), releases_.lower_bound(decided_index));
   open_cues_.erase(open_cues_.begin(), open_cues_.upper_bound(decided_index));
   unconfirmed_cues_.erase(unconfirmed_cues_.begin(), unconfirmed_cues_.upper_bound(decided_index));
 }
@@ -63,7 +68,11 @@ bool ConfirmationTracker::has_cue_at(ShowFrame frame) const {
 Outcome ConfirmationTracker::get_outcome(LogIndex decided_index, LogIndex release_index) const {
   Outcome outcome{.last_index = release_index};
   if (const auto open = open_cues_.upper_bound(decided_index); open != open_cues_.end()) {
-    outcome.last_index = std::min(release_index, open->first - 1);
+    // An Outcome for part of a release would occupy the disks when the rest is confirmed.
+    const auto next_release = releases_.lower_bound(open->first);
+    outcome.last_index =
+        std::min(release_index,
+                 next_release == releases_.begin() ? open->first - 1 : *std::prev(next_release));
   }
   for (auto entry = unconfirmed_cues_.upper_bound(decided_index);
        entry != unconfirmed_cues_.end() && entry->first <= outcome.last_index; ++entry) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "timeline/request_queue.h"
 
@@ -11,6 +12,7 @@ namespace cuelock {
 class ConfirmationTracker {
  public:
   void add_request(const TimedRequest& request);
+  void add_release(LogIndex index);
   /// `surface` shows, on their frames, the cues up to `release_index` that start at or after
   /// `first_frame`.
   void confirm_adoption(SurfaceId surface, LogIndex release_index, ShowFrame first_frame);
@@ -36,6 +38,7 @@ class ConfirmationTracker {
   };
 
   std::map<std::pair<LogIndex, ShowFrame>, SurfaceSet> adoptions_;
+  std::set<LogIndex> releases_;
   std::map<LogIndex, OpenCue> open_cues_;
   std::map<LogIndex, SurfaceSet> unconfirmed_cues_;
 };

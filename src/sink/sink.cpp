@@ -123,7 +123,10 @@ void Sink::poll() {
     release_entries();
     const auto release = store_.get_release();
     const auto limit = leader_link_.get_request().limit;
-    announcer_.poll(log_.contains(limit) ? std::max(limit, release) : release, release);
+    const auto open_frame = context_.rig.get_first_open_frame(clock_.to_show_time(context_.now));
+    announcer_.poll(log_.contains(limit) ? std::max(limit, release) : release, release,
+                    leader_link_.get_request().healthy_voters,
+                    clock_.to_local_time(context_.rig.get_cutoff(open_frame)));
     repair_losses();
     report_to_voters();
   }
@@ -223,6 +226,7 @@ void Sink::release_entries() {
         context_.rig.get_cutoff(unreleased.front().key.frame) - clock_.to_show_time(context_.now);
   }
   store_.write_marker(*release, open_tick_ - 1);
+  confirmations_.add_release(release->index);
   follow_log();
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+
 namespace cuelock {
 namespace {
 
@@ -10,6 +12,16 @@ constexpr std::int64_t kMaxEarlyFrames = 2;
 constexpr int kMaxRecordsPerTick = 8;
 
 }  // namespace
+
+void send_repair(NodeContext& context, std::vector<NodeId> players, Message message) {
+  constexpr std::size_t kMaxRepairCount = 48;
+  if (players.size() > kMaxRepairCount) {
+    const auto first = hash_integers(context.now.time_since_epoch().count()) % players.size();
+    std::ranges::rotate(players, players.begin() + static_cast<std::ptrdiff_t>(first));
+    players.resize(kMaxRepairCount);
+  }
+  context.multicast_message(players, std::move(message));
+}
 
 Switcher::Switcher(NodeContext& context)
     : context_(context),
@@ -102,7 +114,7 @@ void Switcher::request_missing_records(ShowFrame tick, const CueHistory& expecte
       if (!delivered[player.value]) players.push_back(player);
     }
   }
-  context_.multicast_message(players, RecordRequest{tick});
+  send_repair(context_, std::move(players), RecordRequest{tick});
 }
 
 std::vector<JudgedRecord> Switcher::close_tick(ShowFrame tick, const CueHistory& expected,

@@ -11,6 +11,10 @@ namespace cuelock {
 
 inline constexpr Duration kDarkDelay = 100ms;
 
+/// Sends an urgent `message` to at most 48 of `players`, a different part each time. When more are
+/// behind, the cause is load rather than loss, and waking them all would add to it.
+void send_repair(NodeContext& context, std::vector<NodeId> players, Message message);
+
 /// Fences the players of each surface and selects one record per tick.
 ///
 /// A lease lasts as long as its holder delivers a good record for every tick, or no other process

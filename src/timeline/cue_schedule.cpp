@@ -12,7 +12,6 @@ namespace {
 std::vector<MediaNeed> preview_cues(PlaybackState state, std::span<const ScheduledCue* const> cues,
                                     ShowFrame horizon) {
   struct Change {
-    ShowFrame frame;
     MediaNeed need;
     bool shows_media = false;
   };
@@ -21,14 +20,14 @@ std::vector<MediaNeed> preview_cues(PlaybackState state, std::span<const Schedul
   const auto record_changes = [&](CueKey key, LayerMask changed_layers) {
     for (auto bits = changed_layers.to_ulong(); bits != 0; bits &= bits - 1) {
       const auto& layer = state.layers[std::countr_zero(bits)];
-      auto& [frame, need, shows_media] = changes.at(std::countr_zero(bits));
-      if (std::exchange(frame, key.frame) != key.frame) {
+      auto& [need, shows_media] = changes.at(std::countr_zero(bits));
+      if (need.frame != key.frame) {
         if (shows_media) needs.push_back(need);
-        need = {key.index, key.index};
+        need = {key.frame, key.index, key.index};
       }
       shows_media = !layer.empty();
       need.last_index = std::max(need.last_index, key.index);
-      if (shows_media) need.position = get_position(layer, frame, state.media->version);
+      if (shows_media) need.position = get_position(layer, key.frame, state.media->version);
     }
   };
   for (const auto* cue : cues) {
@@ -39,6 +38,7 @@ std::vector<MediaNeed> preview_cues(PlaybackState state, std::span<const Schedul
   for (const auto& change : changes) {
     if (change.shows_media) needs.push_back(change.need);
   }
+  std::ranges::stable_sort(needs, {}, &MediaNeed::frame);
   return needs;
 }
 

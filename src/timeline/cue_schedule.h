@@ -10,6 +10,7 @@ namespace cuelock {
 
 /// The media frame that one layer shows after all the cues of one frame have changed it.
 struct MediaNeed {
+  ShowFrame frame;
   LogIndex first_index;
   LogIndex last_index;
   MediaPosition position;
@@ -25,7 +26,8 @@ class CueSchedule {
   [[nodiscard]] bool advance_to(ShowFrame frame);
 
   [[nodiscard]] const PlaybackState& get_state() const { return state_; }
-  /// What the scheduled cues and `unreleased` need, up to `horizon`. Requires one surface.
+  /// What the scheduled cues and `unreleased` need, up to `horizon`, earliest first. Requires one
+  /// surface.
   [[nodiscard]] std::vector<MediaNeed> list_media_needs(std::span<const TimedRequest> unreleased,
                                                         ShowFrame horizon) const;
   /// The part of this schedule that concerns `surfaces`, which is at most one of its own.

@@ -5,119 +5,154 @@ namespace {
 
 /// Requests wait this long for an election to end before they are refused.
 constexpr Duration kUnavailabilityGrace = 300ms;
+constexpr Duration kAdmissionInterval = 2ms;
 constexpr Duration kForwardInterval = 5ms;
+/// Added for each request ahead, so that a long queue is not sent again while the leader stamps it.
+constexpr Duration kQueueingDelay = 10us;
 constexpr int kMaxForwardDoublingCount = 4;
 constexpr std::size_t kMaxAttemptCount = 16384;
+constexpr std::size_t kForwardingOverheadBytes = 2;
 
 Reply make_refusal(RefusalReason reason) {
   return {ReplyStatus::kRefused, reason};
 }
 
-std::size_t estimate_encoded_size(const Request& request) {
-  constexpr std::size_t kRequestOverheadBytes = 32;
-  const auto size = kRequestOverheadBytes + request.request_id.size() + request.console.size();
-  const auto* cue = std::get_if<Cue>(&request.command);
-  return size + (cue != nullptr ? estimate_encoded_size(cue->actions) : kMaxIdentifierBytes);
-}
-
 }  // namespace
 
-void Gateway::submit_request(AttemptId attempt, Request request, LocalTime arrival,
+void Gateway::submit_request(AttemptId attempt, EncodedRequest request, LocalTime arrival,
                              std::optional<ShowFrame> received_frame) {
-  if (attempts_.size() >= kMaxAttemptCount) {
+  // A panic must not wait, and the requests that it passes must not run after it.
+  while (request.is_panic && !waiting_.empty()) {
+    const auto passed = take_waiting_attempt();
+    answer_attempt(passed.id, passed.request, make_refusal(RefusalReason::kOverloaded));
+  }
+  const auto console = request.console_hash;
+  const auto backlog = backlogs_.find(console);
+  const bool has_backlog = backlog != backlogs_.end();
+  if (!request.is_panic && (attempts_.size() + waiting_.size() >= kMaxAttemptCount ||
+                            (has_backlog && backlog->second.arrival != arrival))) {
     answer_attempt(attempt, request, make_refusal(RefusalReason::kOverloaded));
     return;
   }
-  const auto fingerprint = compute_fingerprint(request);
-  attempts_.push_back({attempt,
-                       {std::move(request), received_frame.value_or(ShowFrame())},
-                       received_frame.has_value(),
-                       fingerprint,
-                       arrival + kRequestTimeout});
-  next_scan_time_ = kDistantPast;
+  Attempt added{attempt, std::move(request), received_frame, arrival + kRequestTimeout};
+  if (added.request.is_panic ||
+      (!has_backlog && admission_.admit_request(console, unlogged_count_))) {
+    add_attempt(std::move(added));
+  } else {
+    ++backlogs_.try_emplace(console, Backlog{arrival}).first->second.count;
+    waiting_.push_back(std::move(added));
+  }
 }
 
-std::vector<ReceivedRequest> Gateway::poll(const View& view) {
-  if (view.unavailability == RefusalReason::kNone) available_time_ = context_.now;
-  std::vector<ReceivedRequest> forwarded;
-  if (view == view_ && !context_.check_deadline(next_scan_time_)) return forwarded;
+void Gateway::add_attempt(Attempt attempt) {
+  attempts_.push_back(std::move(attempt));
+  ++new_count_;
+  ++unlogged_count_;
+}
 
+void Gateway::admit_waiting_attempts() {
+  // An attempt that is admitted after its deadline is answered without being forwarded.
+  while (!waiting_.empty() &&
+         (admission_.has_capacity(unlogged_count_) || waiting_.front().deadline <= context_.now))
+    add_attempt(take_waiting_attempt());
+  if (!waiting_.empty()) context_.wake_at(context_.now + kAdmissionInterval);
+}
+
+Gateway::Attempt Gateway::take_waiting_attempt() {
+  auto attempt = std::move(waiting_.front());
+  waiting_.pop_front();
+  if (--backlogs_.at(attempt.request.console_hash).count == 0)
+    backlogs_.erase(attempt.request.console_hash);
+  return attempt;
+}
+
+std::vector<ForwardedRequests> Gateway::poll(const View& view) {
+  if (view.unavailability == RefusalReason::kNone) available_time_ = context_.now;
+  admission_.observe_log(ledger_.get_requests().get_records().size());
+  admit_waiting_attempts();
+  const bool scans_all = view != view_ || context_.now >= next_scan_time_;
   const bool leader_changed =
       view.term != view_.term || view.unavailability != view_.unavailability;
   view_ = view;
-  attempts_.remove_if([&](Attempt& attempt) {
+  unlogged_count_ = scans_all ? 0 : unlogged_count_ - new_count_;
+  const auto first =
+      scans_all ? attempts_.begin() : attempts_.end() - static_cast<std::ptrdiff_t>(new_count_);
+  new_count_ = 0;
+  const auto answered = std::remove_if(first, attempts_.end(), [&](Attempt& attempt) {
     if (leader_changed) attempt.next_forward_time = kDistantPast;
-    auto reply = advance_attempt(attempt, forwarded);
-    if (!reply) return false;
-    answer_attempt(attempt.id, attempt.received.request, *std::move(reply));
-    return true;
+    auto reply = advance_attempt(attempt);
+    if (reply) answer_attempt(attempt.id, attempt.request, std::move(*reply));
+    return reply.has_value();
   });
-  next_scan_time_ = attempts_.empty() ? kDistantFuture : context_.now + kForwardInterval;
+  attempts_.erase(answered, attempts_.end());
+
+  if (scans_all || next_scan_time_ == kDistantFuture)
+    next_scan_time_ = context_.now + kForwardInterval;
+  if (attempts_.empty()) next_scan_time_ = kDistantFuture;
   context_.wake_at(next_scan_time_);
-  return forwarded;
+  return std::exchange(forwarded_, {});
 }
 
-std::optional<Reply> Gateway::advance_attempt(Attempt& attempt,
-                                              std::vector<ReceivedRequest>& forwarded) {
+std::optional<Reply> Gateway::advance_attempt(Attempt& attempt) {
   if (view_.unavailability == RefusalReason::kRecovering) return make_refusal(view_.unavailability);
-  auto& [request, received_frame, received_scope] = attempt.received;
-  const auto scope = ledger_.get_state().request_scope;
-  if (!attempt.scope_fixed) received_scope = scope;
-  attempt.scope_fixed = attempt.scope_fixed || !view_.stale;
-  const auto* record = attempt.scope_fixed && received_scope <= scope
-                           ? ledger_.find_record(request, received_scope)
-                           : nullptr;
+  auto& scope = attempt.scope;
+  if (!scope && !view_.stale)
+    scope =
+        attempt.request.changes_performance ? kPermanentScope : ledger_.get_state().request_scope;
+  const auto* record = scope ? ledger_.find_record(attempt.request.id_hash, *scope) : nullptr;
   if (record != nullptr) {
     if (auto reply = find_final_reply(attempt, *record)) return reply;
   }
   if (context_.now >= attempt.deadline) return Reply{ReplyStatus::kUnconfirmed};
   if (record != nullptr) return std::nullopt;
 
+  ++unlogged_count_;
   if (view_.unavailability != RefusalReason::kNone) {
     if (attempt.forward_count > 0 || context_.now - available_time_ < kUnavailabilityGrace) {
       return std::nullopt;
     }
     return make_refusal(view_.unavailability);
   }
-  if (!attempt.has_received_frame) return make_refusal(RefusalReason::kSinkUnavailable);
-  if (attempt.scope_fixed && context_.now >= attempt.next_forward_time) {
+  if (!attempt.received_frame) return make_refusal(RefusalReason::kSinkUnavailable);
+  if (scope && context_.now >= attempt.next_forward_time) {
     const auto doubling_count = std::min(attempt.forward_count++ / 2, kMaxForwardDoublingCount);
-    attempt.next_forward_time = context_.now + kForwardInterval * (1 << doubling_count);
-    forwarded.push_back(attempt.received);
+    attempt.next_forward_time = context_.now + (kForwardInterval * (1 << doubling_count)) +
+                                (static_cast<std::int64_t>(unlogged_count_) * kQueueingDelay);
+    forward_request(attempt.request, *attempt.received_frame, *scope);
   }
   return std::nullopt;
 }
 
 std::optional<Reply> Gateway::find_final_reply(const Attempt& attempt,
                                                const RequestRecord& record) const {
-  if (record.log_index > view_.commit_index) return std::nullopt;
-  if (record.fingerprint != attempt.fingerprint)
-    return make_refusal(RefusalReason::kRequestIdReused);
-  if (record.decision_index > LogIndex() && record.decision_index <= view_.commit_index)
-    return record.get_reply();
-  return std::nullopt;
+  if (record.decision_index == LogIndex() || record.decision_index > view_.decision_index)
+    return std::nullopt;
+  return record.fingerprint == attempt.request.fingerprint
+             ? record.get_reply()
+             : make_refusal(RefusalReason::kRequestIdReused);
 }
 
-void Gateway::answer_attempt(AttemptId attempt, const Request& request, Reply reply) {
-  if (reply.log_index == LogIndex() && has_verb(request, fires_cue)) {
-    go_failure_ = {make_decision(request, reply), ledger_.get_state().get_last_go_index()};
+void Gateway::answer_attempt(AttemptId attempt, const EncodedRequest& request, Reply reply) {
+  if (reply.log_index == LogIndex() && request.fires_cue) {
+    go_failure_ = {make_decision(request.to_request(), reply),
+                   ledger_.get_state().get_last_go_index()};
   }
+  if (replies_.empty()) replies_.reserve(attempts_.size());
   replies_.push_back({attempt, std::move(reply)});
 }
 
-void forward_requests(NodeContext& context, NodeId leader, std::vector<ReceivedRequest> requests) {
-  ForwardedRequests batch;
-  std::size_t batch_bytes = 0;
-  for (auto& received : requests) {
-    const auto request_bytes = estimate_encoded_size(received.request);
-    if (batch_bytes > 0 && batch_bytes + request_bytes > kDatagramPayloadBudget) {
-      context.send_message(leader, std::exchange(batch, {}));
-      batch_bytes = 0;
-    }
-    batch.requests.push_back(std::move(received));
-    batch_bytes += request_bytes;
+void Gateway::forward_request(const EncodedRequest& request, ShowFrame received_frame,
+                              std::int64_t scope) {
+  if (forwarded_.empty() ||
+      forwarded_.back().payloads.size() + request.bytes.size() +
+              (forwarded_.back().sizes.size() * kForwardingOverheadBytes) >
+          kDatagramPayloadBudget ||
+      forwarded_.back().received_frame != received_frame || forwarded_.back().scope != scope) {
+    forwarded_.emplace_back(ForwardedRequests{received_frame, scope})
+        .payloads.reserve(kDatagramPayloadBudget);
   }
-  if (batch_bytes > 0) context.send_message(leader, std::move(batch));
+  forwarded_.back().sizes.push_back(request.bytes.size());
+  forwarded_.back().payloads += request.bytes;
 }
 
 }  // namespace cuelock

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <list>
 #include <vector>
 
+#include "voter/admission_control.h"
 #include "voter/show_reporter.h"
 
 namespace cuelock {
@@ -16,7 +16,8 @@ class Gateway {
   /// The voter's state, as far as it affects attempts.
   struct View {
     Term term;
-    LogIndex commit_index;
+    /// The decisions up to here are committed.
+    LogIndex decision_index;
     /// Why requests cannot be forwarded now, or kNone.
     RefusalReason unavailability = RefusalReason::kNone;
     /// The log may lack a change of performance, after which a known request id is a new request.
@@ -27,43 +28,56 @@ class Gateway {
   Gateway(NodeContext& context, const Ledger& ledger) : context_(context), ledger_(ledger) {}
 
   /// `received_frame` is unset if this voter does not have the show time.
-  void submit_request(AttemptId attempt, Request request, LocalTime arrival,
+  void submit_request(AttemptId attempt, EncodedRequest request, LocalTime arrival,
                       std::optional<ShowFrame> received_frame);
-  /// Answers what it can, and returns the requests to forward to the leader.
-  [[nodiscard]] std::vector<ReceivedRequest> poll(const View& view);
+  /// Answers what it can. Returns the requests to forward to the leader, in order, in messages that
+  /// each fit a datagram where possible.
+  [[nodiscard]] std::vector<ForwardedRequests> poll(const View& view);
   [[nodiscard]] const std::optional<LocalGoFailure>& get_go_failure() const { return go_failure_; }
   [[nodiscard]] std::vector<AttemptReply> take_replies() { return std::exchange(replies_, {}); }
 
  private:
   struct Attempt {
     AttemptId id;
-    ReceivedRequest received;
-    bool has_received_frame = false;
-    std::uint64_t fingerprint = 0;
+    EncodedRequest request;
+    std::optional<ShowFrame> received_frame;
     LocalTime deadline;
+    /// Set from the first log that is not stale.
+    std::optional<std::int64_t> scope;
     LocalTime next_forward_time = kDistantPast;
     int forward_count = 0;
-    /// `received.received_scope` was taken from a log that was not stale.
-    bool scope_fixed = false;
   };
 
-  /// Returns the reply if there is one, and otherwise adds the request to `forwarded` if it is due.
-  std::optional<Reply> advance_attempt(Attempt& attempt, std::vector<ReceivedRequest>& forwarded);
+  void add_attempt(Attempt attempt);
+  void admit_waiting_attempts();
+  Attempt take_waiting_attempt();
+  /// Returns the reply if there is one, and otherwise forwards the request if that is due.
+  std::optional<Reply> advance_attempt(Attempt& attempt);
   [[nodiscard]] std::optional<Reply> find_final_reply(const Attempt& attempt,
                                                       const RequestRecord& record) const;
-  void answer_attempt(AttemptId attempt, const Request& request, Reply reply);
+  void answer_attempt(AttemptId attempt, const EncodedRequest& request, Reply reply);
+  void forward_request(const EncodedRequest& request, ShowFrame received_frame, std::int64_t scope);
 
   NodeContext& context_;
   const Ledger& ledger_;
+  AdmissionControl admission_{context_};
   View view_;
-  std::list<Attempt> attempts_;
+  /// Attempts past the permitted rate. Those of one console all arrived together, as an array.
+  std::deque<Attempt> waiting_;
+  struct Backlog {
+    LocalTime arrival;
+    std::size_t count = 0;
+  };
+  std::map<std::uint64_t, Backlog> backlogs_;
+  std::vector<Attempt> attempts_;
+  /// How many of the last attempts no poll has seen, and how many of all were not in the log.
+  std::size_t new_count_ = 0;
+  std::size_t unlogged_count_ = 0;
+  std::vector<ForwardedRequests> forwarded_;
   std::vector<AttemptReply> replies_;
   std::optional<LocalGoFailure> go_failure_;
   LocalTime available_time_ = kDistantPast;
   LocalTime next_scan_time_ = kDistantFuture;
 };
-
-/// Sends `requests` to `leader` in order, in messages that each fit a datagram where possible.
-void forward_requests(NodeContext& context, NodeId leader, std::vector<ReceivedRequest> requests);
 
 }  // namespace cuelock

@@ -33,8 +33,7 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
   std::visit(
       Overloaded{
           [&](const ForwardedRequests& batch) {
-            if (!sequencer_) return;
-            for (const auto& received : batch.requests) sequencer_->submit_request(received);
+            if (sequencer_) sequencer_->submit_requests(batch);
           },
           [&](const ReleaseRequest& request) {
             context_.send_message(context_.rig.get_sink(), request);
@@ -44,6 +43,10 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
           [&](const FeedUpdate& update) { adopt_released_entries(update); },
           [&](const FetchRequest& request) { server_.serve_fetch(origin.node, request, release_); },
           [&](const MediaReport& report) { media_table_.merge_report(report); },
+          [&](const RelayedRelease& relayed) {
+            context_.multicast_message(relayed.players,
+                                       FeedUpdate{{}, relayed.release, relayed.release});
+          },
           [&](const TimecodeReport& report) { timecode_.receive_report(origin.node, report); },
           [&](const OutputReport& report) { outputs_ = report; },
           [&](const SinkCommandReply& reply) { commander_.receive_reply(reply); },
@@ -105,9 +108,21 @@ void Voter::poll() {
     sink_fetcher_.poll(log_.get_position(raft_.get_commit_index()), true);
   }
   release_ = std::max(release_, raft_.get_notice().release);
-  ledger_.follow_log();
-
   drop_stale_sequencer();
+  // New entries leave for the disk and the other nodes first. The next poll applies them.
+  ledger_postponed_ = !ledger_postponed_ && !ledger_.is_current();
+  if (ledger_postponed_) {
+    context_.wake_at(context_.now);
+  } else {
+    process_requests();
+  }
+  raft_.flush({release_, sequencer_ && sequencer_->is_accepting(), clock_.get_bound()});
+  publisher_.publish_entries(raft_.get_healthy_voters(), raft_.is_leader(),
+                             raft_.get_commit_index(), release_);
+}
+
+void Voter::process_requests() {
+  ledger_.follow_log();
   if (raft_.is_leader() && !sequencer_) {
     sequencer_.emplace(context_, store_, ledger_, clock_, media_table_,
                        log_.contains(release_) ? release_.index : LogIndex());
@@ -118,10 +133,6 @@ void Voter::poll() {
     sequencer_->chase_timecode(timecode_);
     sequencer_->poll(raft_.get_commit_index(), raft_.get_healthy_voters());
   }
-
-  raft_.flush({release_, sequencer_ && sequencer_->is_accepting(), clock_.get_bound()});
-  publisher_.publish_entries(raft_.get_healthy_voters(), raft_.is_leader(),
-                             raft_.get_commit_index(), release_);
   advance_snapshot();
 }
 
@@ -130,7 +141,12 @@ void Voter::advance_snapshot() {
   if (!log_.contains(release_)) return;
   // Cues in progress come first, unless they never stop.
   const auto backlog = release_.index - snapshots_.get_read_position().index;
-  if (!ledger_.get_state().undecided.empty() && backlog < kMaxSnapshotBacklog) return;
+  const bool is_busy = !ledger_.get_state().undecided.empty() ||
+                       raft_.get_commit_index() < log_.get_last_index() || !replies_.empty();
+  if (is_busy && backlog < kMaxSnapshotBacklog) {
+    next_fold_time_ = context_.now + kSnapshotBatchInterval;
+    return;
+  }
   if (backlog >= context_.rig.snapshot_interval &&
       context_.check_interval(next_fold_time_, kSnapshotBatchInterval))
     snapshots_.fold_batch(release_.index);
@@ -142,23 +158,30 @@ void Voter::drop_stale_sequencer() {
 
 void Voter::poll_gateway() {
   if (auto request = levels_.take_request())
-    submit_request(LevelCoalescer::kAttempt, *std::move(request), context_.now);
-  auto requests = gateway_.poll({store_.get_term(), raft_.get_commit_index(), get_unavailability(),
-                                 !raft_.get_leader() || !log_.contains(release_)});
-  for (auto& answer : gateway_.take_replies()) {
-    commander_.observe_answer(answer);
-    answer.attempt == LevelCoalescer::kAttempt ? levels_.finish_request()
-                                               : replies_.push_back(std::move(answer));
-  }
-  if (sequencer_) {
-    for (auto& received : requests) sequencer_->submit_request(std::move(received));
-  } else if (const auto leader = raft_.get_leader()) {
-    forward_requests(context_, *leader, std::move(requests));
+    submit_request(LevelCoalescer::kAttempt, EncodedRequest(*request), context_.now);
+  auto requests =
+      gateway_.poll({store_.get_term(),
+                     std::min(raft_.get_commit_index(), ledger_.get_state().last_decision_index),
+                     get_unavailability(), !raft_.get_leader() || !log_.contains(release_)});
+  auto answers = gateway_.take_replies();
+  for (const auto& answer : answers) commander_.observe_answer(answer);
+  if (std::erase_if(answers, [](const AttemptReply& answer) {
+        return answer.attempt == LevelCoalescer::kAttempt;
+      }) > 0)
+    levels_.finish_request();
+  std::ranges::move(replies_, std::back_inserter(answers));
+  replies_ = std::move(answers);
+  for (auto& batch : requests) {
+    if (sequencer_) {
+      sequencer_->submit_requests(std::move(batch));
+    } else if (const auto leader = raft_.get_leader()) {
+      context_.send_message(*leader, std::move(batch));
+    }
   }
 }
 
-void Voter::submit_request(AttemptId attempt, Request request, LocalTime arrival) {
-  if (has_verb(request, is_panic)) commander_.watch_panic(attempt, arrival);
+void Voter::submit_request(AttemptId attempt, EncodedRequest request, LocalTime arrival) {
+  if (request.is_panic) commander_.watch_panic(attempt, arrival);
   gateway_.submit_request(attempt, std::move(request), arrival, clock_.get_frame_at(arrival));
 }
 

@@ -23,8 +23,8 @@ class Voter final : public Node {
   void observe_unreachable(NodeId node) override { raft_.observe_unreachable(node); }
   void poll() override;
 
-  /// `request` must have passed validate_request. Its reply follows within 2 s of `arrival`.
-  void submit_request(AttemptId attempt, Request request, LocalTime arrival);
+  /// The reply follows within 2 s of `arrival`.
+  void submit_request(AttemptId attempt, EncodedRequest request, LocalTime arrival);
   /// Sends a command to the sink, without the log. The reply is kAcknowledged when the sink has
   /// executed it, and follows within 2 s.
   void submit_sink_command(AttemptId attempt, SinkVerb verb, NodeId player = {}) {
@@ -57,6 +57,7 @@ class Voter final : public Node {
   void handle_sink_status(const SinkStatus& status);
   void adopt_released_entries(const FeedUpdate& update);
   void drop_stale_sequencer();
+  void process_requests();
   void poll_gateway();
   void advance_snapshot();
 
@@ -88,6 +89,7 @@ class Voter final : public Node {
   /// The highest release that this voter has heard of. Its log may not have it yet.
   LogPosition release_;
 
+  bool ledger_postponed_ = false;
   LocalTime sink_status_time_ = kDistantPast;
   LocalTime next_fold_time_ = kDistantPast;
   LocalTime forced_until_ = kDistantPast;

@@ -42,8 +42,7 @@ CUELOCK_SCHEMA(AppendRequest, term, slice, commit_index, readmit_index, readmit_
 CUELOCK_SCHEMA(AppendReply, term, received_index, durable_index, resend_after, standing,
                sync_duration)
 CUELOCK_SCHEMA(Handover, term)
-CUELOCK_SCHEMA(ReceivedRequest, request, received_frame, received_scope)
-CUELOCK_SCHEMA(ForwardedRequests, requests)
+CUELOCK_SCHEMA(ForwardedRequests, received_frame, scope, sizes, payloads)
 CUELOCK_SCHEMA(TimecodeReading, source, rank, timecode, rolling)
 CUELOCK_SCHEMA(TimecodeReport, reading, frame_start)
 CUELOCK_SCHEMA(Round, term, counter)
@@ -58,6 +57,7 @@ CUELOCK_SCHEMA(SinkStatus, release, term, presenting, frame_log_failing, surface
 CUELOCK_SCHEMA(SinkCommand, verb, player, sequence)
 CUELOCK_SCHEMA(SinkCommandReply, sender, sequence, executed)
 CUELOCK_SCHEMA(FeedUpdate, slice, target, release, continued, projection)
+CUELOCK_SCHEMA(RelayedRelease, release, players)
 CUELOCK_SCHEMA(FetchRequest, positions)
 CUELOCK_SCHEMA(FrameRecord, show_frame, epoch, cue_sequence, history_hash, content_hash)
 CUELOCK_SCHEMA(SurfaceOutput, surface, record)

@@ -5,6 +5,25 @@
 
 namespace cuelock {
 
+EncodedRequest::EncodedRequest(const Request& request)
+    : bytes(wire::encode_fields(request)),
+      id_hash(hash_bytes_wide(request.request_id)),
+      console_hash(hash_bytes(request.console)),
+      fingerprint(compute_fingerprint(request)),
+      fires_cue(has_verb(request, cuelock::fires_cue)),
+      is_panic(has_verb(request, cuelock::is_panic)),
+      changes_performance(has_verb(request, cuelock::changes_performance)) {}
+
+Request EncodedRequest::to_request() const {
+  return decode_request_bytes(bytes);
+}
+
+Request decode_request_bytes(std::string_view bytes) {
+  Request request;
+  CUELOCK_INVARIANT(wire::decode_fields(bytes, request));
+  return request;
+}
+
 LogEntry encode_entry(Term term, const Operation& operation) {
   return {term, is_timed(operation), SharedBytes(wire::encode_fields(operation))};
 }

@@ -1,9 +1,29 @@
 #pragma once
 
+#include "base/hash.h"
 #include "model/log.h"
 #include "model/operation.h"
 
 namespace cuelock {
+
+/// A request as a voter holds and forwards it. The thread that parsed it does the encoding, while
+/// the request is in its cache.
+struct EncodedRequest {
+  /// `request` must have passed validate_request.
+  explicit EncodedRequest(const Request& request);
+
+  std::string bytes;
+  WideHash id_hash;
+  std::uint64_t console_hash;
+  std::uint64_t fingerprint;
+  bool fires_cue;
+  bool is_panic;
+  bool changes_performance;
+
+  [[nodiscard]] Request to_request() const;
+};
+
+[[nodiscard]] Request decode_request_bytes(std::string_view bytes);
 
 [[nodiscard]] LogEntry encode_entry(Term term, const Operation& operation);
 

@@ -46,8 +46,8 @@ class FakeNode {
       server_.deliver_replies({{command.id, {ReplyStatus::kAcknowledged}}});
     }
     for (const auto& attempt : input.attempts) {
-      history_.push_back(attempt.request.request_id);
-      server_.deliver_replies({{attempt.id, replies_.at(attempt.request.request_id)}});
+      history_.push_back(attempt.request.to_request().request_id);
+      server_.deliver_replies({{attempt.id, replies_.at(attempt.request.to_request().request_id)}});
     }
   }
 

@@ -39,32 +39,13 @@ TEST_F(ControlHubTest, WakesTheProtocolThreadOncePerBatch) {
   EXPECT_EQ(wake_count, 1);
 }
 
-TEST_F(ControlHubTest, LetsAConsolePassOneThatFloods) {
-  submit_requests("flood", kMaxPendingCountPerSender + 5);
-  submit_requests("foh", 1);
-  EXPECT_EQ(overloaded_count, 0);
+TEST_F(ControlHubTest, AdmitsOnlyAPanicAtTheLimit) {
+  submit_requests("foh", kMaxPendingReplyCount + 1);
+  submit_requests("foh", 1, TransportCommand{{{TransportVerb::kPanic}}});
   const auto attempts = take_input().attempts;
-  EXPECT_EQ(overloaded_count, 5);
-  ASSERT_EQ(attempts.size(), kSenderWindow + 1);
-  EXPECT_EQ(attempts.back().request.console, "foh");
-
-  hub.deliver_replies({{attempts.back().id, {}}, {attempts.front().id, {}}});
-  const auto admitted = take_input().attempts;
-  ASSERT_EQ(admitted.size(), 1);
-  EXPECT_EQ(admitted[0].request.request_id, std::to_string(kSenderWindow));
-}
-
-TEST_F(ControlHubTest, AdmitsAPanicAtTheLimitAndRefusesTheRequestsThatItPasses) {
-  constexpr std::size_t kConsoleCount = 5;
-  for (std::size_t index = 0; index < kConsoleCount; ++index) {
-    submit_requests(std::to_string(index), kMaxPendingReplyCount / kConsoleCount);
-  }
-  submit_requests("foh", 1);
-  EXPECT_EQ(take_input().attempts.size(), kConsoleCount * kSenderWindow);
-  EXPECT_EQ(std::exchange(overloaded_count, 0), 1);
-  submit_requests("0", 1, TransportCommand{{{TransportVerb::kPanic}}});
-  EXPECT_EQ(take_input().attempts.size(), 1);
-  EXPECT_EQ(overloaded_count, kMaxPendingReplyCount - (kConsoleCount * kSenderWindow));
+  ASSERT_EQ(attempts.size(), kMaxPendingReplyCount + 1);
+  EXPECT_TRUE(attempts.back().request.is_panic);
+  EXPECT_EQ(overloaded_count, 1);
 }
 
 TEST_F(ControlHubTest, AnswersAQueryOnlyWithAStatusThatWasRequestedAfterIt) {

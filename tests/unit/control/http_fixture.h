@@ -84,7 +84,7 @@ class HttpServerTest : public testing::Test {
 
   void expect_acknowledgement(TestConnection& connection) {
     connection.send_bytes(format_post(format_cue("a")));
-    EXPECT_EQ(acknowledge_attempts(1).at(0).request, make_stop_cue("a"));
+    EXPECT_EQ(acknowledge_attempts(1).at(0).request.to_request(), make_stop_cue("a"));
     const auto response = connection.read_response();
     EXPECT_EQ(response.status, 200);
     EXPECT_EQ(response.body.at("assigned_frame"), 4023);

@@ -55,8 +55,8 @@ TEST_F(HttpServerTest, RoutesCancelServiceAndRecover) {
       format_post(R"({"request_id": "b", "surface": "surface-3", "in_service": false})",
                   "/v1/service"));
   const auto attempts = wait_for_attempts(2);
-  EXPECT_EQ(attempts[0].request.command, Command(Cancel{"t"}));
-  EXPECT_EQ(attempts[1].request.command, Command(ServiceChange{SurfaceId(3), false}));
+  EXPECT_EQ(attempts[0].request.to_request().command, Command(Cancel{"t"}));
+  EXPECT_EQ(attempts[1].request.to_request().command, Command(ServiceChange{SurfaceId(3), false}));
   server->deliver_replies(
       {{attempts[0].id, Reply()}, {attempts[1].id, make_refusal(RefusalReason::kNoQuorum)}});
   connection.send_bytes(format_header("POST /v1/recover", "operator"));
@@ -84,12 +84,11 @@ TEST_F(HttpServerTest, PipelinesUpToTheLimitAndRespondsInOrder) {
   connection.send_bytes(requests);
   connection.shut_down_sending();
   // While the first request is unanswered, no response can be sent.
-  const auto first_window = wait_for_attempts(kSenderWindow);
+  const auto first_window = wait_for_attempts(kMaxPipelineDepth);
   for (const auto& attempt : first_window | std::views::drop(1)) {
     server->deliver_replies({{attempt.id, make_acknowledgement()}});
   }
-  acknowledge_attempts(kSenderWindow - 1);
-  EXPECT_EQ(acknowledge_attempts(1).at(0).request.request_id,
+  EXPECT_EQ(first_window.back().request.to_request().request_id,
             std::to_string(kMaxPipelineDepth - 1));
   server->deliver_replies({{first_window[0].id, make_acknowledgement()}});
   for (std::size_t index = 0; index < kRequestCount; ++index) {
@@ -140,8 +139,7 @@ TEST_F(HttpServerTest, AcceptsFourThousandCuesForAllSurfacesAfterContinue) {
                     fmt::format("Expect: 100-continue\r\nContent-Length: {}\r\n", body.size())));
   EXPECT_EQ(connection.read_response().status, 100);
   connection.send_bytes(body);
-  acknowledge_attempts(kSenderWindow);
-  acknowledge_attempts(4000 - kSenderWindow);
+  acknowledge_attempts(4000);
   EXPECT_EQ(connection.read_response().body.as_array().size(), 4000);
 }
 
@@ -176,17 +174,17 @@ TEST_F(HttpServerTest, KeepsTheOrderOfRequestsAfterALargeBody) {
   connection.send_bytes(format_post(format_cue("a") + std::string(kMaxInlineBodyBytes, ' ')) +
                         format_post(format_cue("b")));
   for (const auto* expected : {"a", "b"})
-    EXPECT_EQ(acknowledge_attempts(1).at(0).request.request_id, expected);
+    EXPECT_EQ(acknowledge_attempts(1).at(0).request.to_request().request_id, expected);
 }
 
 TEST_F(HttpServerTest, GivesEachGoWithoutABodyItsOwnIdAndTheClientAddress) {
   auto connection = open_connection();
   connection.send_bytes(format_header("POST /v1/go", "operator") + format_post("{}", "/v1/go"));
   const auto attempts = acknowledge_attempts(2);
-  const Request& request = attempts[0].request;
+  const Request& request = attempts[0].request.to_request();
   EXPECT_EQ(request.command, Command(TransportCommand{{{TransportVerb::kGo}}}));
   EXPECT_EQ(request.console, "127.0.0.1");
-  EXPECT_NE(request.request_id, attempts[1].request.request_id);
+  EXPECT_NE(request.request_id, attempts[1].request.to_request().request_id);
   EXPECT_EQ(connection.read_response().body.at("request_id").as_string(), request.request_id);
 }
 

@@ -22,7 +22,7 @@ class DispatchTest : public testing::Test {
                              [this](HttpResponse actual) { response = std::move(actual); });
     run_handlers(hub);
     const auto attempts = hub.take_input().attempts;
-    return attempts.empty() ? std::nullopt : std::optional(attempts.front().request);
+    return attempts.empty() ? std::nullopt : std::optional(attempts.front().request.to_request());
   }
 
   std::optional<Request> post_play(std::string_view asset, int position) {

@@ -27,8 +27,8 @@ struct ScheduleLimitTest : testing::Test {
   }
   RefusalReason submit_request(const Request& request) {
     append_operation(stamp_request(
-        {request, frame}, {rig, ledger, rig.frame_rate.get_frame_start(frame), {}, media_table}));
-    return ledger.find_record(request, 0)->get_reply().reason;
+        request, frame, {rig, ledger, rig.frame_rate.get_frame_start(frame), {}, media_table}));
+    return ledger.find_record(hash_bytes_wide(request.request_id), 0)->get_reply().reason;
   }
   RefusalReason schedule_cue(const std::string& request_id) {
     return submit_request({.request_id = request_id,
