@@ -26,6 +26,11 @@ class ClockFollower {
   }
   [[nodiscard]] std::optional<ShowFrame> get_frame_at(LocalTime time) const;
   [[nodiscard]] const ClockBound& get_bound() const { return bound_; }
+  /// The current error bound of the estimate.
+  [[nodiscard]] std::optional<Duration> get_error() const {
+    const auto* estimate = get_estimate();
+    return estimate != nullptr ? std::optional(estimate->get_error(context_.now)) : std::nullopt;
+  }
 
  private:
   NodeContext& context_;

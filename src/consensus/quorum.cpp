@@ -24,6 +24,11 @@ bool has_quorum(QuorumRule rule, const Supporters& supporters, std::size_t voter
   return false;
 }
 
+bool has_majority_without(const Rig& rig, VoterSet voters, NodeId node) {
+  if (rig.get_role(node) == Role::kVoter) voters.reset(node.value);
+  return voters.count() > rig.voter_count / 2;
+}
+
 Term get_next_term(QuorumRule rule, Term highest_known) {
   constexpr int kGenerationShift = 32;
   if (rule <= QuorumRule::kCold) return highest_known + 1;

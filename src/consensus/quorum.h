@@ -34,6 +34,9 @@ struct Ballot {
 [[nodiscard]] bool has_quorum(QuorumRule rule, const Supporters& supporters,
                               std::size_t voter_count);
 
+/// Whether `voters`, not counting `node`, are a majority.
+[[nodiscard]] bool has_majority_without(const Rig& rig, VoterSet voters, NodeId node);
+
 /// The term in which to campaign. Under the last two rules the electors may have forgotten terms,
 /// so it is the first of the next generation.
 [[nodiscard]] Term get_next_term(QuorumRule rule, Term highest_known);

@@ -19,6 +19,8 @@ class Player final : public Node {
   void receive_message(const Origin& origin, const Message& message) override;
   void poll() override;
 
+  [[nodiscard]] std::optional<Duration> get_clock_error() const { return clock_.get_error(); }
+
  private:
   void handle_update(const Origin& origin, const FeedUpdate& update);
   void validate_release();

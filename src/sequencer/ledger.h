@@ -6,6 +6,7 @@
 #include "cuelist/go_filter.h"
 #include "cuelist/resolver.h"
 #include "model/node.h"
+#include "sequencer/logged_assignments.h"
 #include "sequencer/request_table.h"
 #include "sequencer/schedule_budget.h"
 #include "wire/operation_codec.h"
@@ -55,6 +56,7 @@ struct LedgerState {
   std::int64_t request_scope = 0;
   /// The last media switch, anchor, or command that starts or stops the timecode chase.
   LogIndex last_chase_input_index;
+  LoggedAssignments hosts;
 
   [[nodiscard]] LogIndex get_last_go_index() const {
     return last_go != nullptr ? last_go->log_index : LogIndex();
@@ -99,8 +101,10 @@ class Ledger {
   void apply_operation(const Outcome& outcome);
   void apply_operation(const TakeoverList& list);
   void apply_operation(const TermStart& /*unused*/) {}
-  void apply_operation(const Readmit& /*unused*/) {}
-  void apply_operation(const HostAssignment& /*unused*/) {}
+  void apply_operation(const Readmit& readmit) { state_.hosts.observe_readmit(readmit); }
+  void apply_operation(const HostAssignment& assignment) {
+    state_.hosts.add_assignment(position_.index, assignment);
+  }
   void apply_untimed(Request& request);
   void decide_request(RequestRecord& record, const StampedRequest& stamped, ReplyStatus status,
                       const Refusal& failure = {});

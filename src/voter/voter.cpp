@@ -27,6 +27,7 @@ Voter::Voter(NodeContext& context, Disk& disk)
       media_table_(context),
       sink_fetcher_(context, log_, {context.rig.get_sink()}) {
   sink_status_.surfaces.resize(context.rig.surfaces.size());
+  publish_assignments();
 }
 
 void Voter::receive_message(const Origin& origin, const Message& message) {
@@ -61,6 +62,11 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
 }
 
 void Voter::handle_release_report(const Origin& origin, const ReleaseReport& report) {
+  // A new leader may not know yet that the assignment is committed and another sink is presenting.
+  if (ledger_.get_state().hosts.get_latest().is_replaced(context_.rig.get_sink(),
+                                                         report.sink_incarnation)) {
+    return;
+  }
   release_ = std::max(release_, report.release);
   raft_.observe_term(report.round.term);
   if (raft_.is_leader() && report.round.term == store_.get_term() &&
@@ -109,8 +115,9 @@ void Voter::poll() {
   }
   release_ = std::max(release_, raft_.get_notice().release);
   drop_stale_sequencer();
-  // New entries leave for the disk and the other nodes first. The next poll applies them.
-  ledger_postponed_ = !ledger_postponed_ && !ledger_.is_current();
+  // New entries leave for the disk and the other nodes first. The next poll applies them. A
+  // candidate cannot wait: it must know the replaced hosts before their votes arrive.
+  ledger_postponed_ = !ledger_postponed_ && !ledger_.is_current() && raft_.get_leader();
   if (ledger_postponed_) {
     context_.wake_at(context_.now);
   } else {
@@ -123,6 +130,7 @@ void Voter::poll() {
 
 void Voter::process_requests() {
   ledger_.follow_log();
+  publish_assignments();
   if (raft_.is_leader() && !sequencer_) {
     sequencer_.emplace(context_, store_, ledger_, clock_, media_table_,
                        log_.contains(release_) ? release_.index : LogIndex());
@@ -213,6 +221,23 @@ void Voter::force_recovery() {
   forced_until_ = context_.now + kForcedRecoveryWindow;
 }
 
+void Voter::propose_assignment(const HostAssignment& assignment) {
+  ledger_.follow_log();
+  if (!raft_.is_leader() || assignment.node.value >= context_.rig.get_node_count() ||
+      !has_majority_without(context_.rig, raft_.get_healthy_voters(), assignment.node) ||
+      !ledger_.get_state().hosts.can_append(assignment, context_.hosts)) {
+    return;
+  }
+  context_.record_event("host_assignment_appended");
+  store_.append_operation(assignment);
+  ledger_.apply_appended(assignment);
+}
+
+void Voter::publish_assignments() {
+  assigned_index_ = ledger_.get_state().hosts.merge_committed(
+      assigned_index_, raft_.get_commit_index(), context_.hosts);
+}
+
 bool Voter::is_sink_reachable() const {
   return context_.now - sink_status_time_ < kSinkStatusTimeout;
 }
@@ -249,8 +274,7 @@ ClusterStatus Voter::get_status() const {
       .show = make_show_status(log_, ledger_, timecode_, gateway_.get_go_failure())};
   if (status.presenting) status.outputs = outputs_.index_by_surface(context_.rig);
   if (status.leader) status.healthy_voters = raft_.get_healthy_voters();
-  if (const auto* estimate = clock_.get_estimate())
-    status.clock_error = estimate->get_error(context_.now);
+  status.clock_error = get_clock_error().value_or(Duration());
   if (!status.presenting) {
     for (auto& surface : status.surfaces) surface.on_air = surface.standby = std::nullopt;
   }

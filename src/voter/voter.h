@@ -37,8 +37,11 @@ class Voter final : public Node {
   [[nodiscard]] std::vector<AttemptReply> take_replies() { return std::exchange(replies_, {}); }
   /// Permits an election by any majority for the next few seconds.
   void force_recovery();
+  /// The leader appends `assignment` if it is valid. When it commits, it appears in the context.
+  void propose_assignment(const HostAssignment& assignment);
 
   [[nodiscard]] ClusterStatus get_status() const;
+  [[nodiscard]] std::optional<Duration> get_clock_error() const { return clock_.get_error(); }
   [[nodiscard]] std::optional<ShowTime> get_show_time(LocalTime time) const;
   /// The loaded show; see ShowStatus::show.
   [[nodiscard]] std::shared_ptr<const Show> get_show() const;
@@ -56,6 +59,7 @@ class Voter final : public Node {
   void handle_release_report(const Origin& origin, const ReleaseReport& report);
   void handle_sink_status(const SinkStatus& status);
   void adopt_released_entries(const FeedUpdate& update);
+  void publish_assignments();
   void drop_stale_sequencer();
   void process_requests();
   void poll_gateway();
@@ -88,6 +92,8 @@ class Voter final : public Node {
 
   /// The highest release that this voter has heard of. Its log may not have it yet.
   LogPosition release_;
+  /// The context has the host assignments up to here.
+  LogIndex assigned_index_;
 
   bool ledger_postponed_ = false;
   LocalTime sink_status_time_ = kDistantPast;

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/invariant.h"
+#include "model/host_table.h"
 
 namespace cuelock {
 
@@ -106,6 +107,7 @@ SecureChannel::OpenedDatagram SecureChannel::open_datagram(std::string_view data
     return opened;
   }
   auto& peer = peers_[header.sender];
+  if (get_host_generation(opened.incarnation) < peer.host_generation) return opened;
   const auto [window, is_new] = peer.windows.try_emplace(opened.incarnation);
   if (!window->second.accept_counter(header.counter)) return opened;
 

@@ -29,7 +29,7 @@ class SecureChannel {
     kUnauthenticated,  ///< Forged, damaged, or from another cluster, rig or protocol version.
     kNeedsGreeting,    ///< Addressed to another incarnation: answer with `seal_greeting`.
     kGreeted,          ///< The peer has a new incarnation and dropped what was sent to it.
-    kConsumed,         ///< A replay, or a fragment of an incomplete message.
+    kConsumed,         ///< A replay, a fragment of an incomplete message, or from a replaced host.
   };
 
   struct OpenedDatagram {
@@ -47,6 +47,10 @@ class SecureChannel {
   void seal_message(NodeId receiver, std::string_view message, bool padded, std::string& output);
   [[nodiscard]] std::string seal_greeting(NodeId receiver, Incarnation receiver_incarnation);
   [[nodiscard]] OpenedDatagram open_datagram(std::string_view datagram);
+  /// Ignores the hosts of `peer` below this generation from now on.
+  void set_host_generation(NodeId peer, std::int64_t generation) {
+    peers_.at(peer.value).host_generation = generation;
+  }
 
  private:
   struct Header;
@@ -61,6 +65,7 @@ class SecureChannel {
 
   struct Peer {
     Incarnation incarnation;
+    std::int64_t host_generation = 0;
     std::uint64_t sent_count = 0;
     /// Never pruned: forgetting an incarnation would admit replays of its datagrams.
     std::map<Incarnation, ReplayWindow> windows;
