@@ -78,6 +78,12 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   }
   // A damaged cue log breaks a promise only if the other logs are no majority.
   report.warnings.insert(report.warnings.begin(), log_damage.begin(), log_damage.end());
+  if (const auto& sink = config.get_node(config.rig.get_sink());
+      read_last_rotated_part(sink.data_directory)) {
+    report.warnings.emplace_back(
+        "the oldest frame logs were removed to keep within frame_log_budget_mb, so their ticks are "
+        "not checked");
+  }
   return report;
 }
 
