@@ -18,7 +18,7 @@ foreach(component
     base model wire timeline cuelist storage clock feed consensus sequencer voter player sink
     system parsing showfile media config runtime staging transfer web control
     adapter osc msc timecode
-    daemon client verify report rehearsal cli)
+    maintenance daemon client deploy verify report rehearsal cli)
   add_subdirectory(src/${component})
 endforeach()
 add_subdirectory(sim)

@@ -2,6 +2,7 @@ cuelock_add_component(cli DEPENDS
   # Cluster setup
   cuelock_config
   cuelock_daemon
+  cuelock_deploy
   cuelock_runtime
   # Operation
   cuelock_client

@@ -14,6 +14,13 @@ void add_up_command(CLI::App& program);
 void add_node_command(CLI::App& program);
 void add_nodes_command(CLI::App& program);
 
+// Deployment
+void add_rig_command(CLI::App& program);
+void add_preflight_command(CLI::App& program);
+void add_replace_command(CLI::App& program);
+void add_restart_command(CLI::App& program);
+void add_collect_command(CLI::App& program);
+
 // Operation
 void add_status_command(CLI::App& program);
 void add_cue_command(CLI::App& program);

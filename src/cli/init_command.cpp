@@ -34,8 +34,8 @@ void add_init_command(CLI::App& program) {
   CLI::App& command = add_command(program, "init", "Create a cluster directory with sample media",
                                   [arguments] { return run_init(*arguments); });
   command.footer(
-      "DIR must be missing or empty. Every node gets a loopback address; edit DIR/cluster.toml\n"
-      "to move nodes to other machines.\n\n"
+      "DIR must be missing or empty. Every node gets a loopback address; for several machines,\n"
+      "use `cuelock rig generate`.\n\n"
       "Example: cuelock init rig --surfaces 4 --voters 3 --frame-rate 59.94");
   add_directory_argument(command, arguments->directory);
   command.add_option("--surfaces", options.surface_count, "Surfaces, each with two players")
@@ -44,6 +44,8 @@ void add_init_command(CLI::App& program) {
   command
       .add_option("--frame-rate", arguments->frame_rate,
                   "Frames per second: 50, 59.94, 60000/1001, ...")
+      ->capture_default_str();
+  command.add_option("--spares", options.spare_count, "Idle processes for `cuelock replace`")
       ->capture_default_str();
   command.add_option("--assets", options.asset_count, "Sample assets")->capture_default_str();
   command.add_option("--media-bytes", options.media_bytes,

@@ -22,6 +22,13 @@ ExitStatus run_program(int argument_count, char** arguments) {
   add_node_command(program);
   add_nodes_command(program);
 
+  // Deployment
+  add_rig_command(program);
+  add_preflight_command(program);
+  add_replace_command(program);
+  add_restart_command(program);
+  add_collect_command(program);
+
   // Operation
   add_status_command(program);
   add_cue_command(program);

@@ -1,8 +1,9 @@
 #include <memory>
 
 #include "cli/commands.h"
-#include "config/cluster_config.h"
+#include "config/endpoints.h"
 #include "daemon/daemon.h"
+#include "system/system_call.h"
 
 namespace cuelock {
 namespace {
@@ -15,12 +16,21 @@ struct NodeArguments {
 Result<ExitStatus> run_named_node(const NodeArguments& arguments) {
   const auto config = load_cluster_config(arguments.directory);
   if (!config) return tl::unexpected(config.error());
-  const auto node = config->find_node(arguments.name);
+  const auto node = find_endpoint(*config, arguments.name);
   if (!node) {
     return make_error("no node is named \"{}\"; list the names with: cuelock nodes {}",
                       arguments.name, arguments.directory.string());
   }
-  return run_node(*config, *node).map([] { return ExitStatus::kSuccess; });
+  // Read now: after an upgrade, the link names the deleted file.
+  const auto program = std::filesystem::read_symlink("/proc/self/exe");
+  return run_endpoint(*config, *node).map([&](StopReason reason) {
+    if (reason == StopReason::kRestartRequest) {
+      check_system_call(::execl(program.c_str(), program.c_str(), "node", config->directory.c_str(),
+                                arguments.name.c_str(), nullptr),
+                        "execl");
+    }
+    return ExitStatus::kSuccess;
+  });
 }
 
 }  // namespace
@@ -31,7 +41,9 @@ void add_node_command(CLI::App& program) {
                                   [arguments] { return run_named_node(*arguments); });
   command.footer("The node logs to standard error and runs until SIGINT or SIGTERM.");
   add_directory_argument(command, arguments->directory);
-  command.add_option("NAME", arguments->name, "Node name, such as voter-0, sink or surface-0-a")
+  command
+      .add_option("NAME", arguments->name,
+                  "A node or a spare, such as voter-0, sink or surface-0-a")
       ->type_name("")
       ->required();
 }

@@ -29,6 +29,9 @@ void print_nodes_json(const ClusterConfig& config) {
       object["http_url"] = node.get_http_url();
     }
     if (node.role == Role::kVoter) object["osc_port"] = node.osc_port;
+    if (const auto spare = config.hosts.get_assignment(node.id).spare; !spare.empty()) {
+      object["spare"] = spare;
+    }
     nodes.push_back(std::move(object));
   }
   fmt::print("{}\n", serialize(nodes));
@@ -49,6 +52,11 @@ void print_nodes_table(const ClusterConfig& config) {
   for (const NodeConfig& node : config.nodes) {
     print_row(node.name, get_role_name(node.role), node.host,
               node.role == Role::kPlayer ? "-" : node.get_http_url());
+  }
+  for (const NodeConfig& spare : config.spares) {
+    const auto node = config.hosts.find_node(spare.name);
+    fmt::print("Spare {} at {} {}.\n", spare.name, spare.host,
+               node ? "runs " + config.get_node(*node).name : "is idle");
   }
 }
 

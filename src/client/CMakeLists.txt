@@ -1,1 +1,1 @@
-cuelock_add_component(client DEPENDS cuelock_config cuelock_control)
+cuelock_add_component(client DEPENDS cuelock_config cuelock_control cuelock_maintenance)

@@ -240,7 +240,7 @@ Result<NodeStatus> ClusterClient::wait_until(
 
 Result<HttpResponse> ClusterClient::call_node(NodeId node, std::string_view path,
                                               std::optional<std::string> body) const {
-  const auto& server = config_.get_node(node);
+  const auto& server = locator_.locate_node(node);
   const auto timeout = body ? kPostTimeout : kGetTimeout;
   HttpCall call{server.host,     server.http_port, path, config_.operator_token,
                 std::move(body), timeout};
@@ -248,6 +248,13 @@ Result<HttpResponse> ClusterClient::call_node(NodeId node, std::string_view path
   // The sink answers at once, and a mute must soon try the voters instead.
   if (node == config_.rig.get_sink()) call.timeout = kGetTimeout;
   if (config_.tls) call.tls_authority = config_.tls->authority;
+  auto response = send_http_request(call);
+  if (response) return response;
+  locator_.refresh_location(node);
+  const auto& successor = locator_.locate_node(node);
+  if (successor.id == server.id) return response;
+  call.host = successor.host;
+  call.port = successor.http_port;
   return send_http_request(call);
 }
 

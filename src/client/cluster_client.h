@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "client/node_locator.h"
 #include "config/cluster_config.h"
 #include "control/http_response.h"
 #include "control/name_index.h"
@@ -28,7 +29,7 @@ struct NodeStatus {
   return reply && reply->status == ReplyStatus::kAcknowledged;
 }
 
-/// A blocking client of a running cluster. It has no mutable state, so threads may share it.
+/// A blocking client of a running cluster. Threads may share it.
 class ClusterClient {
  public:
   /// `config` must outlive the client.
@@ -88,6 +89,7 @@ class ClusterClient {
 
   const ClusterConfig& config_;
   NameIndex names_;
+  mutable NodeLocator locator_{config_};
 };
 
 }  // namespace cuelock

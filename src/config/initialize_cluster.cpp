@@ -170,7 +170,8 @@ Result<> create_cluster(const fs::path& directory, const InitOptions& options) {
                       directory.string(), available);
   }
   write_media(config);
-  const Show show = make_sample_show(config.rig);
+  Show show = make_sample_show(config.rig);
+  show.surface_groups = options.surface_groups;
   write_file(directory / kShowFileName, format_show(show, config.rig));
   write_data_directories(config, show);
   generate_secrets(directory);

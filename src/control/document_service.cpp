@@ -31,13 +31,14 @@ boost::json::object encode_rig(const Rig& rig, NodeId node, const std::vector<No
       {"frame_rate", format_frame_rate(rig.frame_rate)},
       {"frames_per_second", static_cast<double>(numerator) / static_cast<double>(denominator)},
       {"lead_frames", rig.lead_frames},
-      {"voters", boost::json::array()}};
+      {"voters", boost::json::array()},
+      {"spares", boost::json::array()}};
   for (const auto& [name, role, url] : urls) {
     boost::json::object entry{{"name", name}, {"http_url", url}};
     if (role == Role::kSink) {
       json["sink"] = std::move(entry);
     } else {
-      json["voters"].as_array().emplace_back(std::move(entry));
+      json[role == Role::kVoter ? "voters" : "spares"].as_array().emplace_back(std::move(entry));
     }
   }
   auto& surfaces = json["surfaces"].emplace_array();

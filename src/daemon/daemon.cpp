@@ -23,6 +23,7 @@ namespace cuelock {
 namespace {
 
 constexpr std::size_t kLogQueueLength = 256;
+constexpr Duration kIdlePollInterval = 20ms;
 
 /// A blocked standard error loses log lines and never delays the protocol thread.
 void start_logger(const std::string& node_name) {
@@ -57,37 +58,76 @@ void log_resource_usage(LocalTime start_time, Duration decode_cpu_time) {
                (read_monotonic_clock() - start_time).count(), usage.ru_maxrss);
 }
 
-}  // namespace
+/// Keeps the event loop reading announcements and link probes.
+class IdleNode final : public Node {
+ public:
+  explicit IdleNode(NodeContext& context) : context_(context) {}
 
-Result<> run_node(const ClusterConfig& config, NodeId id) {
-  std::vector<sockaddr_in> addresses;
-  for (const auto& node : config.nodes) {
-    const auto address = resolve_address(node.host, node.cluster_port);
-    if (!address) return make_error("{}: {}", node.name, address.error().message);
-    addresses.push_back(*address);
+  void receive_message(const Origin& /*origin*/, const Message& /*message*/) override {}
+  void poll() override { context_.wake_at(context_.now + kIdlePollInterval); }
+
+ private:
+  NodeContext& context_;
+};
+
+Result<> run_role(const LocalEndpoint& endpoint, EventLoop& loop) {
+  const ClusterConfig& config = endpoint.config;
+  if (!endpoint.node) {
+    spdlog::info("this host is idle until `cuelock replace` assigns a node to it");
+    IdleNode idle(loop.get_context());
+    loop.run_steps(idle, [&] { idle.poll(); });
+    return {};
   }
-  const auto& node = config.get_node(id);
+  const NodeConfig& node = config.get_node(*endpoint.node);
   const auto start_time = read_monotonic_clock();
-  const TerminationSignal termination;
-  prefault_heap();
-  start_logger(node.name);
   if (auto result = claim_data_directory(config, node); !result) return result;
-  apply_node_scheduling(config, id);
+  apply_node_scheduling(config, node.id);
   ::prctl(PR_SET_TIMERSLACK, 1);
-
-  EventLoop loop(config, id, addresses, termination);
-  spdlog::info("started on {}:{} as incarnation {:016x}", node.host, node.cluster_port,
-               loop.get_context().incarnation.value);
+  spdlog::info("started on {}:{} as incarnation {:016x} of {}", node.host, node.cluster_port,
+               loop.get_context().incarnation.value, node.name);
   Duration decode_cpu_time{};
   if (node.role == Role::kVoter) {
     run_voter(config, node, loop);
   } else if (node.role == Role::kSink) {
     run_sink(config, node, loop);
-  } else if (auto result = run_player(config, id, addresses, loop, decode_cpu_time); !result) {
+  } else if (auto result = run_player(config, node.id, endpoint.addresses, loop, decode_cpu_time);
+             !result) {
     return result;
   }
   log_resource_usage(start_time, decode_cpu_time);
   return {};
+}
+
+}  // namespace
+
+Result<StopReason> run_endpoint(ClusterConfig config, const NodeConfig& endpoint) {
+  if (config.profile != DirectoryProfile::kComplete &&
+      (config.profile != DirectoryProfile::kPlayer || endpoint.http_port != 0)) {
+    return make_error("{} lacks the secrets of {}; use the directory of its host",
+                      config.directory.string(), endpoint.name);
+  }
+  std::vector<sockaddr_in> addresses;
+  for (const auto& peer : list_endpoints(config)) {
+    const auto address = resolve_address(peer.host, peer.cluster_port);
+    if (!address) return make_error("{}: {}", peer.name, address.error().message);
+    addresses.push_back(*address);
+  }
+  const TerminationSignal termination;
+  prefault_heap();
+  start_logger(endpoint.name);
+  const auto cores = list_allowed_cores();
+  while (!termination.wait_for(0s)) {
+    const ClusterConfig current = config;
+    const LocalEndpoint local{current, endpoint, addresses,
+                              find_assigned_node(current, current.hosts, endpoint.id)};
+    EventLoop loop(local, termination);
+    if (const auto result = run_role(local, loop); !result) return tl::unexpected(result.error());
+    set_thread_priority(Priority::kNormal);
+    set_thread_cores(cores);
+    if (loop.get_maintenance().is_restart_requested()) return StopReason::kRestartRequest;
+    apply_host_table(config, loop.get_context().hosts);
+  }
+  return StopReason::kSignal;
 }
 
 }  // namespace cuelock

@@ -4,8 +4,11 @@
 
 namespace cuelock {
 
-/// Runs one node in this process until SIGINT or SIGTERM. Returns an error for a bad configuration,
-/// and throws if a device fails. Call it before starting any thread.
-[[nodiscard]] Result<> run_node(const ClusterConfig& config, NodeId id);
+enum class StopReason : std::uint8_t { kSignal, kRestartRequest };
+
+/// Runs whichever node is assigned to `endpoint` in this process, until SIGINT, SIGTERM or a
+/// restart request. Returns an error for a bad configuration, and throws if a device fails. Call it
+/// before starting any thread.
+[[nodiscard]] Result<StopReason> run_endpoint(ClusterConfig config, const NodeConfig& endpoint);
 
 }  // namespace cuelock

@@ -6,29 +6,49 @@
 
 #include <algorithm>
 
+#include "maintenance/host_datagram.h"
 #include "system/clock.h"
 #include "system/system_call.h"
 
 namespace cuelock {
 namespace {
 
-Incarnation generate_incarnation() {
-  Incarnation incarnation;
-  while (incarnation == Incarnation())
-    randombytes_buf(&incarnation.value, sizeof incarnation.value);
-  return incarnation;
+/// An idle endpoint has an id that no node sends to.
+NodeContext make_context(const LocalEndpoint& endpoint) {
+  const ClusterConfig& config = endpoint.config;
+  const NodeId id = endpoint.node.value_or(NodeId(config.nodes.size()));
+  std::uint64_t random_bits = 0;
+  randombytes_buf(&random_bits, sizeof random_bits);
+  return {.rig = config.rig,
+          .id = id,
+          .incarnation = make_incarnation(config.hosts.get_assignment(id).generation, random_bits),
+          .now = read_monotonic_clock(),
+          .hosts = config.hosts};
+}
+
+/// Indexed by NodeId, including that of an idle endpoint.
+std::vector<sockaddr_in> list_node_addresses(const LocalEndpoint& endpoint) {
+  std::vector<sockaddr_in> addresses;
+  for (const NodeConfig& node : endpoint.config.nodes) {
+    addresses.push_back(endpoint.get_node_address(endpoint.config.hosts, node.id));
+  }
+  addresses.push_back(endpoint.get_address());
+  return addresses;
 }
 
 }  // namespace
 
-EventLoop::EventLoop(const ClusterConfig& config, NodeId id, std::span<const sockaddr_in> addresses,
-                     const TerminationSignal& termination)
-    : termination_(termination),
-      context_{config.rig, id, generate_incarnation(), read_monotonic_clock()},
-      transport_(context_, config.cluster_key, addresses) {}
+EventLoop::EventLoop(const LocalEndpoint& endpoint, const TerminationSignal& termination)
+    : endpoint_(endpoint),
+      termination_(termination),
+      context_(make_context(endpoint)),
+      transport_(context_, endpoint.config.cluster_key, list_node_addresses(endpoint),
+                 std::bind_front(&EventLoop::handle_host_datagram, this)),
+      maintenance_(endpoint, context_.incarnation, make_waker()) {}
 
 void EventLoop::run_steps(Node& node, const std::function<void()>& poll_node) {
-  for (bool running = true; running; running = wait_for_input()) {
+  // No message is received between a change of the HostTable by the node and its enforcement.
+  for (bool running = follow_hosts(); running; running = follow_hosts() && wait_for_input()) {
     transport_.receive_messages(node);
     if (has_probe_error_) transport_.receive_probe_error(node);
     context_.wake_time = kDistantFuture;
@@ -36,6 +56,31 @@ void EventLoop::run_steps(Node& node, const std::function<void()>& poll_node) {
     transport_.send_messages();
     log_events();
   }
+}
+
+bool EventLoop::handle_host_datagram(std::string_view datagram) {
+  const auto content = open_host_datagram(endpoint_.config.cluster_key, datagram);
+  // Messages for a node may reach an idle endpoint before or after its assignment.
+  if (!content) return !endpoint_.node;
+  if (const auto* probe = std::get_if<LinkProbe>(&*content)) {
+    transport_.send_datagram(probe->reply_address, datagram);
+    return true;
+  }
+  const auto& assignment = std::get<HostAssignment>(*content);
+  if (assignment.node.value >= context_.rig.get_node_count()) return false;
+  context_.hosts.merge_assignment(assignment);
+  return true;
+}
+
+bool EventLoop::follow_hosts() {
+  const HostTable& hosts = context_.hosts;
+  if (std::exchange(host_revision_, hosts.get_revision()) == hosts.get_revision()) return true;
+  for (const HostAssignment& assignment : hosts.list_assignments()) {
+    transport_.move_node(assignment, endpoint_.get_node_address(hosts, assignment.node));
+  }
+  maintenance_.set_hosts(hosts);
+  return find_assigned_node(endpoint_.config, hosts, endpoint_.settings.id) == endpoint_.node &&
+         !hosts.is_replaced(context_.id, context_.incarnation);
 }
 
 bool EventLoop::wait_for_input() {
@@ -55,7 +100,7 @@ bool EventLoop::wait_for_input() {
   }
   if (descriptors[1].revents != 0) notifier_.consume_notifications();
   has_probe_error_ = descriptors[3].revents != 0;
-  return descriptors[2].revents == 0;
+  return descriptors[2].revents == 0 && !maintenance_.is_restart_requested();
 }
 
 void EventLoop::log_events() {

@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "config/cluster_config.h"
 #include "daemon/transport.h"
+#include "maintenance/maintenance_server.h"
 #include "system/notifier.h"
 
 namespace cuelock {
@@ -11,29 +11,35 @@ namespace cuelock {
 /// The protocol thread of a node: it waits for datagrams, other threads and the node's deadline.
 class EventLoop {
  public:
-  EventLoop(const ClusterConfig& config, NodeId id, std::span<const sockaddr_in> addresses,
-            const TerminationSignal& termination);
+  EventLoop(const LocalEndpoint& endpoint, const TerminationSignal& termination);
 
   [[nodiscard]] NodeContext& get_context() { return context_; }
+  [[nodiscard]] MaintenanceServer& get_maintenance() { return maintenance_; }
   /// A function with which any thread causes another step.
   [[nodiscard]] std::function<void()> make_waker() const {
     return [this] { notifier_.notify(); };
   }
 
-  /// Runs until SIGINT or SIGTERM. Each step delivers the messages to `node`, calls `poll_node` and
-  /// sends what the node has produced.
+  /// Runs until SIGINT, SIGTERM, a restart request, or a new assignment of this endpoint. Each step
+  /// delivers the messages to `node`, calls `poll_node` and sends what the node has produced.
   void run_steps(Node& node, const std::function<void()>& poll_node);
 
  private:
-  /// Returns false on a termination signal.
+  bool handle_host_datagram(std::string_view datagram);
+  /// Applies changes of the HostTable. Returns false if this endpoint has a new assignment.
+  bool follow_hosts();
+  /// Returns false on a termination signal or a restart request.
   bool wait_for_input();
   void log_events();
 
+  const LocalEndpoint& endpoint_;
   const TerminationSignal& termination_;
   NodeContext context_;
   Transport transport_;
   Notifier notifier_;
   bool has_probe_error_ = false;
+  std::int64_t host_revision_ = 0;
+  MaintenanceServer maintenance_;
 };
 
 }  // namespace cuelock

@@ -1,5 +1,7 @@
 #include "daemon/http_options.h"
 
+#include "config/endpoints.h"
+
 namespace cuelock {
 
 HttpServerOptions make_http_options(const ClusterConfig& config, const NodeConfig& node) {
@@ -8,7 +10,7 @@ HttpServerOptions make_http_options(const ClusterConfig& config, const NodeConfi
                             .operator_token = config.operator_token,
                             .viewer_token = config.viewer_token,
                             .tls = config.tls};
-  for (const auto& peer : config.nodes) {
+  for (const auto& peer : list_endpoints(config)) {
     if (peer.http_port != 0)
       options.node_urls.push_back({peer.name, peer.role, peer.get_http_url()});
   }

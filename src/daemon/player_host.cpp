@@ -62,6 +62,7 @@ Result<> run_player(const ClusterConfig& config, NodeId id, std::span<const sock
   loop.run_steps(player, [&] {
     media.begin_poll(loop.get_context().now);
     player.poll();
+    loop.get_maintenance().set_clock_error(player.get_clock_error());
   });
   return {};
 }

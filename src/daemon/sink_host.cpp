@@ -9,8 +9,10 @@ namespace cuelock {
 
 void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop) {
   FileDisk disk(node.data_directory, node.marker_path, loop.make_waker());
-  FrameLogWriter frame_log(node.data_directory);
+  FrameLogWriter frame_log(node.data_directory, config.frame_log_budget_bytes);
   Sink sink(loop.get_context(), disk, frame_log);
+  // The sink's clock defines the show time.
+  loop.get_maintenance().set_clock_error(Duration());
 
   ControlHub hub(config.rig, node.id, {.on_input = loop.make_waker()});
   const HttpServer http(hub, make_http_options(config, node));

@@ -1,6 +1,6 @@
 #include "daemon/transport.h"
 
-#include "config/cluster_config.h"
+#include "maintenance/local_endpoint.h"
 #include "system/clock.h"
 #include "wire/message_codec.h"
 
@@ -14,19 +14,15 @@ constexpr std::size_t kMinPaddedBytes = 512;
 constexpr int kDeferredRoutesPerCall = 8;
 constexpr Duration kWarningInterval = 10s;
 
-sockaddr_in get_deferred_address(sockaddr_in address) {
-  address.sin_port = htons(ntohs(address.sin_port) + kDeferredPortOffset);
-  return address;
-}
-
 }  // namespace
 
 Transport::Transport(NodeContext& context, const SecureChannel::Key& key,
-                     std::span<const sockaddr_in> addresses)
+                     std::span<const sockaddr_in> addresses, FallbackHandler fallback)
     : context_(context),
       socket_(addresses[context.id.value], kMaxDatagramBytes),
       deferred_socket_(get_deferred_address(addresses[context.id.value]), kMaxDatagramBytes),
-      channel_(key, context.rig, context.id, context.incarnation) {
+      channel_(key, context.rig, context.id, context.incarnation),
+      fallback_(std::move(fallback)) {
   if (context.rig.get_role(context.id) == Role::kVoter) {
     auto address = addresses[context.id.value];
     address.sin_port = 0;
@@ -38,6 +34,12 @@ Transport::Transport(NodeContext& context, const SecureChannel::Key& key,
                         {destination, get_deferred_address(address), &socket_},
                         {destination, address, probe_socket_ ? &*probe_socket_ : &socket_}}});
   }
+}
+
+void Transport::move_node(const HostAssignment& assignment, const sockaddr_in& address) {
+  channel_.set_host_generation(assignment.node, assignment.generation);
+  for (auto& route : routes_.at(assignment.node.value)) route.address = address;
+  get_route(assignment.node, Delivery::kDeferred).address = get_deferred_address(address);
 }
 
 void Transport::receive_probe_error(Node& node) {
@@ -89,7 +91,7 @@ void Transport::handle_datagram(Node& node, std::string_view datagram, LocalTime
       }
       break;
     case kUnauthenticated:
-      if (arrival < next_warning_time_) break;
+      if ((fallback_ && fallback_(datagram)) || arrival < next_warning_time_) break;
       next_warning_time_ = arrival + kWarningInterval;
       context_.record_event("datagram_failed_authentication");
       break;

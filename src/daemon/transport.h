@@ -15,9 +15,12 @@ namespace cuelock {
 /// errors.
 class Transport {
  public:
+  /// Gets each datagram that the SecureChannel rejects, and returns whether it was valid.
+  using FallbackHandler = std::function<bool(std::string_view datagram)>;
+
   /// `addresses` is indexed by NodeId.
   Transport(NodeContext& context, const SecureChannel::Key& key,
-            std::span<const sockaddr_in> addresses);
+            std::span<const sockaddr_in> addresses, FallbackHandler fallback = {});
 
   /// Delivers the waiting messages, and sets `context.now` to a time before which no other arrived.
   void receive_messages(Node& node);
@@ -25,6 +28,11 @@ class Transport {
   void send_messages();
   /// Sends a few of the queued messages. Returns whether any remain.
   bool send_deferred();
+  void send_datagram(const sockaddr_in& address, std::string_view datagram) {
+    socket_.send_train(address, datagram);
+  }
+  /// Sends the node's messages to `address` from now on, and ignores its earlier hosts.
+  void move_node(const HostAssignment& assignment, const sockaddr_in& address);
 
   /// Call this when the probe socket has an error.
   void receive_probe_error(Node& node);
@@ -60,6 +68,7 @@ class Transport {
   UdpSocket deferred_socket_;
   std::optional<UdpSocket> probe_socket_;  ///< Only voters have one.
   SecureChannel channel_;
+  FallbackHandler fallback_;
 
   std::deque<Route*> deferred_routes_;
   std::string send_buffer_;

@@ -24,6 +24,11 @@ void submit_input(ControlInput& input, Voter& voter) {
   if (input.recovery_requested) voter.force_recovery();
 }
 
+void serve_maintenance(MaintenanceServer& maintenance, Voter& voter) {
+  if (const auto assignment = maintenance.take_proposal()) voter.propose_assignment(*assignment);
+  maintenance.set_clock_error(voter.get_clock_error());
+}
+
 /// Tells the hub when the log changes the names that requests may use.
 class NameReporter {
  public:
@@ -65,6 +70,7 @@ void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& l
   loop.run_steps(voter, [&] {
     auto input = hub.take_input();
     submit_input(input, voter);
+    serve_maintenance(loop.get_maintenance(), voter);
     sync_monitor.observe_disk();
     voter.poll();
     sync_monitor.observe_disk();

@@ -1,0 +1,1 @@
+cuelock_add_component(deploy DEPENDS cuelock_client cuelock_consensus cuelock_maintenance)

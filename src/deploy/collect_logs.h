@@ -1,0 +1,17 @@
+#pragma once
+
+#include "config/cluster_config.h"
+
+namespace cuelock {
+
+struct CollectedNode {
+  std::string name;
+  Result<std::uint64_t> byte_count;
+};
+
+/// Copies the logs of a running cluster into a new cluster directory without secrets, which refers
+/// to the media of `config`. Fails without the sink's logs. An unreachable voter is only listed.
+[[nodiscard]] Result<std::vector<CollectedNode>> collect_logs(
+    const ClusterConfig& config, const std::filesystem::path& output_directory);
+
+}  // namespace cuelock

@@ -1,0 +1,108 @@
+#include "deploy/generate_rig.h"
+
+#include "config/endpoints.h"
+#include "config/initialize_cluster.h"
+#include "config/secrets.h"
+#include "deploy/output_directory.h"
+#include "runtime/identity_file.h"
+#include "showfile/show_file.h"
+#include "system/files.h"
+#include "system/temporary_directory.h"
+
+namespace cuelock {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Distributes the files of one complete cluster directory.
+struct DirectorySplitter {
+  const RigPlan& plan;
+  const ClusterConfig& complete;
+  /// The source of the secrets: `complete`, unless the cluster already exists.
+  const ClusterConfig& key_source;
+
+  [[nodiscard]] bool is_new_cluster() const { return &key_source == &complete; }
+
+  void write_common_files(const fs::path& directory, DirectoryProfile profile) const {
+    fs::create_directory(directory);
+    write_file(directory / kClusterFileName, plan.cluster_files.at(profile));
+    copy_manifest(complete.directory, directory);
+    write_secrets(key_source, profile, directory);
+  }
+
+  static void link_media(const NodeConfig& player, const fs::path& directory) {
+    fs::create_directories(directory);
+    fs::copy(player.media_directory, directory,
+             fs::copy_options::recursive | fs::copy_options::create_hard_links);
+  }
+
+  void write_host_directory(const fs::path& directory, const RigHost& host) const {
+    write_common_files(directory, host.profile);
+    fs::create_directory(directory / "data");
+    std::string units;
+    for (const std::string& name : host.endpoints) {
+      const NodeConfig endpoint = find_endpoint(plan.config, name).value();
+      const NodeConfig& source = complete.get_node(endpoint.id);
+      if (is_new_cluster()) fs::rename(source.data_directory, directory / endpoint.data_directory);
+      if (!endpoint.media_directory.empty())
+        link_media(source, directory / endpoint.media_directory);
+      units += fmt::format("cuelock@{}.service\n", name);
+    }
+    write_file(directory / kUnitsFileName, units);
+  }
+
+  void write_operator_directory(const fs::path& directory) const {
+    write_common_files(directory, DirectoryProfile::kOperator);
+    link_media(complete.get_node(complete.rig.get_player(SurfaceId(), 0)),
+               directory / kOperatorMediaDirectoryName);
+    if (is_new_cluster())
+      fs::copy_file(complete.directory / kShowFileName, directory / kShowFileName);
+  }
+};
+
+Result<ClusterConfig> load_key_source(const fs::path& directory) {
+  auto config = load_cluster_config(directory);
+  if (config && config->profile != DirectoryProfile::kComplete) {
+    return make_error("{} lacks some secrets; use the directory of a voter's host",
+                      directory.string());
+  }
+  return config;
+}
+
+}  // namespace
+
+Result<RigPlan> generate_rig(const fs::path& rig_path, const fs::path& output_directory,
+                             const fs::path& key_directory) {
+  std::optional<ClusterConfig> existing;
+  if (!key_directory.empty()) {
+    auto config = load_key_source(key_directory);
+    if (!config) return tl::unexpected(config.error());
+    existing = *std::move(config);
+  }
+  const auto plan =
+      read_rig_file(rig_path, existing ? existing->cluster_id : generate_cluster_id());
+  if (!plan) return plan;
+  if (existing && format_identity(*existing) != format_identity(plan->config)) {
+    return make_error(
+        "{} changes the frame rate, the number of voters or the surfaces of the cluster in {}; "
+        "generate a new cluster, without --keys-from",
+        rig_path.string(), key_directory.string());
+  }
+  const auto write_directories = [&](const fs::path& directory) {
+    const TemporaryDirectory temporary(directory);
+    return initialize_cluster(temporary.get_path(),
+                              {.layout = plan->config, .surface_groups = plan->groups})
+        .map([&](const ClusterConfig& complete) {
+          const DirectorySplitter splitter{*plan, complete, existing ? *existing : complete};
+          for (const auto& [name, host] : plan->hosts) {
+            splitter.write_host_directory(directory / name, host);
+          }
+          splitter.write_operator_directory(directory / kOperatorDirectoryName);
+        });
+  };
+  return create_output_directory(output_directory, write_directories).and_then([&] {
+    return plan;
+  });
+}
+
+}  // namespace cuelock

@@ -1,0 +1,76 @@
+#include "deploy/node_operations.h"
+
+#include <thread>
+
+#include "system/clock.h"
+
+namespace cuelock {
+namespace {
+
+constexpr Duration kPollInterval = 20ms;
+/// A voter with an empty disk copies the whole log.
+constexpr Duration kCatchUpTimeout = 60s;
+constexpr Duration kSurfaceTimeout = 2s;
+/// A record that a process sent before it ended is reported for at most this many ticks.
+constexpr std::int64_t kRecordLifetimeTicks = 3;
+
+std::optional<SurfaceStatus> wait_for_surface(
+    const ClusterClient& client, const Rig& rig, SurfaceId surface,
+    const std::function<bool(const SurfaceStatus&)>& condition) {
+  Result<ClusterStatus> status;
+  const auto is_reached = [&] {
+    status = client.get_node_status(rig.get_sink());
+    return status && condition(status->surfaces.at(surface.value));
+  };
+  if (!poll_until(is_reached, kSurfaceTimeout)) return std::nullopt;
+  return status->surfaces[surface.value];
+}
+
+}  // namespace
+
+bool poll_until(const std::function<bool()>& condition, Duration timeout) {
+  const LocalTime deadline = read_monotonic_clock() + timeout;
+  while (!condition()) {
+    if (read_monotonic_clock() >= deadline) return false;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return true;
+}
+
+Result<> wait_until_in_service(const ClusterClient& client, const Rig& rig, NodeId node) {
+  const Role role = rig.get_role(node);
+  std::optional<ShowFrame> first_frame;
+  const auto is_in_service = [&] {
+    const auto status = client.get_node_status(role == Role::kVoter ? node : rig.get_sink());
+    if (!status) return false;
+    if (role == Role::kVoter) {
+      return status->standing == Standing::kAdmitted && status->healthy_voters[node.value];
+    }
+    if (role == Role::kSink || !status->presenting) return status->presenting;
+    if (!first_frame) first_frame = status->show_frame;
+    const SurfaceStatus& surface = status->surfaces.at(rig.get_surface(node).value);
+    return first_frame && status->show_frame > *first_frame + kRecordLifetimeTicks &&
+           (surface.on_air == node || surface.standby == node);
+  };
+  if (poll_until(is_in_service, kCatchUpTimeout)) return {};
+  return make_error("{} is not in service after {} s; see its log and `cuelock status`",
+                    rig.get_node_name(node), kCatchUpTimeout / 1s);
+}
+
+Result<SurfaceStatus> wait_for_standby(const ClusterClient& client, const Rig& rig,
+                                       SurfaceId surface) {
+  const auto has_standby = [](const auto& status) { return status.on_air && status.standby; };
+  if (const auto status = wait_for_surface(client, rig, surface, has_standby)) return *status;
+  return make_error("the sink reports no standby for {}", rig.surfaces.at(surface.value).name);
+}
+
+Result<> put_on_air(const ClusterClient& client, const Rig& rig, NodeId player) {
+  const auto reply = client.send_sink_command(SinkVerb::kTakeOver, player);
+  if (!reply) return tl::unexpected(reply.error());
+  const auto is_on_air = [&](const SurfaceStatus& status) { return status.on_air == player; };
+  if (wait_for_surface(client, rig, rig.get_surface(player), is_on_air)) return {};
+  return make_error("{} did not go on air; it must be the standby and not drained",
+                    rig.get_node_name(player));
+}
+
+}  // namespace cuelock

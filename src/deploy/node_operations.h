@@ -1,0 +1,27 @@
+#pragma once
+
+// Steps that replacement, the rolling restart and the drill share.
+
+#include "client/cluster_client.h"
+
+namespace cuelock {
+
+/// Receives one line for each finished step of a long operation.
+using ProgressHandler = std::function<void(const std::string&)>;
+
+/// Returns false if `condition` is still false after `timeout`.
+[[nodiscard]] bool poll_until(const std::function<bool()>& condition, Duration timeout);
+
+/// Waits until a player is on air or the standby, a voter is healthy, or the sink presents. What an
+/// earlier process of `node` has sent does not count.
+[[nodiscard]] Result<> wait_until_in_service(const ClusterClient& client, const Rig& rig,
+                                             NodeId node);
+
+/// Waits briefly until the sink reports both players of `surface`.
+[[nodiscard]] Result<SurfaceStatus> wait_for_standby(const ClusterClient& client, const Rig& rig,
+                                                     SurfaceId surface);
+
+/// Requests a takeover, and waits until the sink presents `player`.
+[[nodiscard]] Result<> put_on_air(const ClusterClient& client, const Rig& rig, NodeId player);
+
+}  // namespace cuelock

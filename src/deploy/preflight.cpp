@@ -1,0 +1,62 @@
+#include "deploy/preflight.h"
+
+#include <atomic>
+#include <thread>
+
+#include "deploy/node_operations.h"
+#include "maintenance/maintenance_client.h"
+
+namespace cuelock {
+namespace {
+
+/// Every host probes the voters and the sink, so this also bounds the load on them.
+constexpr std::size_t kParallelInspectionCount = 8;
+/// One tick without a standby's record is not a finding.
+constexpr Duration kRedundancyTimeout = 2s;
+
+}  // namespace
+
+RigObservation observe_rig(const ClusterConfig& config) {
+  RigObservation observation;
+  auto& inspections = observation.inspections;
+  inspections.resize(config.nodes.size() + config.spares.size());
+  std::atomic<std::size_t> next_index = 0;
+  const auto inspect_hosts = [&] {
+    for (std::size_t index = next_index++; index < inspections.size(); index = next_index++) {
+      inspections[index] = MaintenanceClient(config, NodeId(index)).inspect_host();
+    }
+  };
+  std::vector<std::jthread> threads;
+  while (threads.size() < kParallelInspectionCount) threads.emplace_back(inspect_hosts);
+  threads.clear();
+
+  const ClusterClient client(config);
+  const auto is_complete = [&](const ClusterStatus& status) {
+    return status.redundant && status.healthy_voters.count() == config.rig.voter_count;
+  };
+  observation.status = client.wait_until(is_complete, kRedundancyTimeout);
+  if (!observation.status) observation.status = client.get_status();
+  return observation;
+}
+
+std::vector<PreflightFinding> run_drill(const ClusterConfig& config,
+                                        const SurfaceSet& out_of_service) {
+  const Rig& rig = config.rig;
+  const ClusterClient client(config);
+  const auto switch_and_return = [&](const SurfaceStatus& original) {
+    return put_on_air(client, rig, original.standby.value())
+        .and_then([&] { return wait_for_standby(client, rig, rig.get_surface(*original.on_air)); })
+        .and_then([&](const auto&) { return put_on_air(client, rig, *original.on_air); });
+  };
+  std::vector<PreflightFinding> findings;
+  for (const SurfaceId surface : (rig.get_all_surfaces() - out_of_service).to_vector()) {
+    const auto result = wait_for_standby(client, rig, surface).and_then(switch_and_return);
+    if (result) continue;
+    findings.push_back({PreflightCheck::kDrill, rig.surfaces[surface.value].name,
+                        result.error().message,
+                        "Start and undrain both players, then repeat the drill."});
+  }
+  return findings;
+}
+
+}  // namespace cuelock

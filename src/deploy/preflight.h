@@ -1,0 +1,57 @@
+#pragma once
+
+// `cuelock preflight` first observes the rig, and then judges the observations without any I/O.
+
+#include <array>
+
+#include "client/cluster_client.h"
+#include "maintenance/messages.h"
+
+namespace cuelock {
+
+enum class PreflightCheck : std::uint8_t {
+  kHosts,
+  kVersions,
+  kSecrets,
+  kScheduling,
+  kClocks,
+  kLinks,
+  kSyncTime,
+  kDiskSpace,
+  kMedia,
+  kRedundancy,
+  kDrill,
+};
+
+/// Indexed by PreflightCheck.
+inline constexpr std::array<std::string_view, 11> kPreflightCheckNames{
+    "hosts",     "versions",   "secrets", "scheduling", "clocks", "links",
+    "sync_time", "disk_space", "media",   "redundancy", "drill"};
+
+enum class Severity : std::uint8_t { kWarning, kFailure };
+
+struct PreflightFinding {
+  PreflightCheck check = PreflightCheck::kHosts;
+  /// A node, a spare, a surface or "cluster".
+  std::string subject;
+  std::string problem;
+  std::string fix;
+  Severity severity = Severity::kFailure;
+};
+
+struct RigObservation {
+  Result<NodeStatus> status;
+  /// Indexed like `list_endpoints`.
+  std::vector<Result<HostInspection>> inspections;
+};
+
+/// `config.hosts` must be current.
+[[nodiscard]] RigObservation observe_rig(const ClusterConfig& config);
+[[nodiscard]] std::vector<PreflightFinding> judge_rig(const ClusterConfig& config,
+                                                      const RigObservation& observation);
+
+/// Puts the standby of each in-service surface on air, and then the original player again.
+[[nodiscard]] std::vector<PreflightFinding> run_drill(const ClusterConfig& config,
+                                                      const SurfaceSet& out_of_service);
+
+}  // namespace cuelock

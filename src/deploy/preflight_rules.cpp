@@ -1,0 +1,201 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "control/alarms.h"
+#include "deploy/preflight.h"
+#include "maintenance/host_inspection.h"
+
+namespace cuelock {
+namespace {
+
+using enum PreflightCheck;
+
+/// The sink releases a cue at least this long before players render it.
+constexpr std::int64_t kMaxClockErrorUs = 3000;
+/// A sync and a few round trips must fit the 13.7 ms that a cue has at 60 fps.
+constexpr std::int64_t kMaxRoundTripUs = 2000;
+constexpr std::int64_t kMaxSyncUs = 8000;
+constexpr std::int64_t kMinSocketBufferBytes = 8 << 20;
+/// Three hours of frame log at 128 surfaces, or of cue log under constant bursts.
+constexpr std::int64_t kMinFreeDiskBytes = 1000 * kMegabyte;
+constexpr std::size_t kMaxListedPeerCount = 4;
+
+/// Judges the inspection of one endpoint.
+struct HostRules {
+  const ClusterConfig& config;
+  const RigObservation& observation;
+  const NodeConfig& endpoint;
+  std::vector<PreflightFinding>& findings;
+  const std::optional<NodeId> node = find_assigned_node(config, config.hosts, endpoint.id);
+
+  void add_finding(PreflightCheck check, std::string problem, std::string fix,
+                   Severity severity = Severity::kFailure) const {
+    findings.push_back({check, endpoint.name, std::move(problem), std::move(fix), severity});
+  }
+
+  void judge_endpoint() const {
+    const auto& inspection = observation.inspections.at(endpoint.id.value);
+    if (!node && endpoint.id.value < config.nodes.size()) {
+      add_finding(
+          kHosts, fmt::format("runs on {}", config.hosts.get_assignment(endpoint.id).spare),
+          fmt::format("When its own host is repaired: cuelock replace {} --restore", endpoint.name),
+          Severity::kWarning);
+    } else if (!inspection) {
+      add_finding(
+          kHosts, "no answer from " + inspection.error().message,
+          fmt::format(
+              "Start it there with `systemctl start cuelock@{0}` or `cuelock node DIR {0}`, "
+              "and check its cable, firewall and key.",
+              endpoint.name));
+    } else {
+      judge_installation(*inspection);
+      judge_timing(*inspection);
+      judge_links(*inspection);
+      judge_storage(*inspection);
+    }
+  }
+
+  void judge_installation(const HostInspection& inspection) const {
+    if (inspection.program_version != get_program_version()) {
+      add_finding(kVersions,
+                  fmt::format("runs version {}, and this command is {}", inspection.program_version,
+                              get_program_version()),
+                  "Install one package everywhere, then run `cuelock restart --all`.");
+    }
+    if (inspection.settings_hash != hash_settings(config)) {
+      add_finding(kVersions, "started with other settings than this directory has",
+                  "Copy its generated directory to it again, and restart it.");
+    }
+    for (const std::string& path : inspection.exposed_secrets) {
+      add_finding(kSecrets, fmt::format("other users may access {}", path),
+                  fmt::format("chmod 600 {}", path));
+    }
+  }
+
+  void judge_timing(const HostInspection& inspection) const {
+    if (!inspection.has_real_time_priority) {
+      add_finding(kScheduling, "may not use real-time priority",
+                  "Run it with the package's systemd unit, or under `ulimit -r 40`.",
+                  Severity::kWarning);
+    }
+    if (inspection.socket_buffer_bytes < kMinSocketBufferBytes) {
+      add_finding(
+          kScheduling,
+          fmt::format("has socket buffers of {} bytes", inspection.socket_buffer_bytes),
+          fmt::format("sysctl net.core.rmem_max={0} net.core.wmem_max={0}", kMinSocketBufferBytes),
+          Severity::kWarning);
+    }
+    if (node && !inspection.clock_error_us) {
+      add_finding(kClocks, "does not have the show time",
+                  "Start the sink, and repair the link to it.");
+    } else if (inspection.clock_error_us > kMaxClockErrorUs) {
+      add_finding(kClocks,
+                  fmt::format("has a clock error of up to {} us; the limit is {}",
+                              *inspection.clock_error_us, kMaxClockErrorUs),
+                  "Repair its link to the sink, and remove other load from both hosts.");
+    }
+  }
+
+  void judge_links(const HostInspection& inspection) const {
+    std::vector<std::string> problems;
+    for (const auto& [peer, sent_count, lost_count, round_trip_us] : inspection.links) {
+      // A host that does not answer has a finding of its own.
+      const auto id = config.find_node(peer);
+      if (!id ||
+          !observation.inspections.at(get_assigned_endpoint(config, config.hosts, *id).value))
+        continue;
+      if (lost_count > 0) {
+        problems.push_back(fmt::format("lost {} of {} probes to {}", lost_count, sent_count, peer));
+      } else if (round_trip_us > kMaxRoundTripUs) {
+        problems.push_back(fmt::format("has a round trip of {} us to {}", round_trip_us, peer));
+      }
+    }
+    if (problems.empty()) return;
+    if (const auto count = problems.size(); count > kMaxListedPeerCount) {
+      problems.resize(kMaxListedPeerCount);
+      problems.push_back(fmt::format("and {} more", count - kMaxListedPeerCount));
+    }
+    add_finding(kLinks, fmt::to_string(fmt::join(problems, ", ")),
+                fmt::format("Check cables and switches. Both UDP ports of each node must pass "
+                            "1,500-byte packets, with a round trip below {} us.",
+                            kMaxRoundTripUs));
+  }
+
+  void judge_storage(const HostInspection& inspection) const {
+    if (!inspection.disk_error.empty()) {
+      add_finding(kDiskSpace, "cannot write: " + inspection.disk_error,
+                  "Free space, and let the node's user write to its data directory.");
+    } else if (inspection.median_sync_us && inspection.free_disk_bytes < kMinFreeDiskBytes) {
+      add_finding(kDiskSpace, fmt::format("has {} MB free", inspection.free_disk_bytes / kMegabyte),
+                  fmt::format("Free at least {} MB on the disk of its data directory.",
+                              kMinFreeDiskBytes / kMegabyte));
+    }
+    if (inspection.median_sync_us > kMaxSyncUs && node != config.rig.get_sink()) {
+      add_finding(kSyncTime,
+                  fmt::format("needs {} us for a sync; the limit is {}", *inspection.median_sync_us,
+                              kMaxSyncUs),
+                  "Put its data directory on an SSD without other load.");
+    }
+    if (endpoint.media_directory.empty() || !observation.status) return;
+    const auto version = format_media_version(observation.status->status.media_version);
+    if (std::ranges::count(inspection.media_versions, version) == 0) {
+      add_finding(kMedia, fmt::format("lacks files of the active media version {}", version),
+                  "Run `cuelock media stage` on its host.");
+    }
+  }
+};
+
+void judge_verification(const Rig& rig, const PlayerMedia& media,
+                        std::vector<PreflightFinding>& findings) {
+  const MediaStatus& status = media.status;
+  if (status.phase == MediaPhase::kVerifying) {
+    findings.push_back({kMedia, rig.get_node_name(media.player),
+                        fmt::format("has verified {} of {} MB", status.verified_bytes / kMegabyte,
+                                    status.total_bytes / kMegabyte),
+                        "Wait; `cuelock media status` shows the time left."});
+  } else if (status.phase == MediaPhase::kRepairing) {
+    findings.push_back({kMedia, rig.get_node_name(media.player),
+                        fmt::format("has {} damaged chunks", status.damaged_chunk_count),
+                        "Wait for the repair, or run `cuelock media stage` on its host."});
+  }
+}
+
+void judge_status(const Rig& rig, const NodeStatus& latest,
+                  std::vector<PreflightFinding>& findings) {
+  const ClusterStatus& status = latest.status;
+  for (const PlayerMedia& media : status.players) judge_verification(rig, media, findings);
+  for (const Alarm& alarm : list_alarms(status, latest.node, rig)) {
+    findings.push_back({kRedundancy, "cluster", fmt::format("has the alarm {}", alarm.code),
+                        alarm.message, status.redundant ? Severity::kWarning : Severity::kFailure});
+  }
+  for (const SurfaceId surface : status.out_of_service.to_vector()) {
+    const std::string& name = rig.surfaces.at(surface.value).name;
+    findings.push_back({kRedundancy, name, "is out of service", "cuelock surface enable " + name,
+                        Severity::kWarning});
+  }
+  if (!status.redundant) {
+    findings.push_back({kRedundancy, "cluster",
+                        "would not survive the failure of every single player and voter",
+                        "Use 3 or 5 voters, and clear the alarms."});
+  }
+}
+
+}  // namespace
+
+std::vector<PreflightFinding> judge_rig(const ClusterConfig& config,
+                                        const RigObservation& observation) {
+  std::vector<PreflightFinding> findings;
+  for (const NodeConfig& endpoint : list_endpoints(config)) {
+    HostRules{config, observation, endpoint, findings}.judge_endpoint();
+  }
+  if (observation.status) {
+    judge_status(config.rig, *observation.status, findings);
+  } else {
+    findings.push_back({kRedundancy, "cluster", observation.status.error().message,
+                        "Start the voters and the sink."});
+  }
+  return findings;
+}
+
+}  // namespace cuelock

@@ -1,0 +1,70 @@
+#include "deploy/rolling_restart.h"
+
+#include <algorithm>
+
+#include "config/endpoints.h"
+#include "consensus/quorum.h"
+#include "maintenance/maintenance_client.h"
+
+namespace cuelock {
+namespace {
+
+constexpr Duration kStartTimeout = 30s;
+constexpr Duration kQuorumTimeout = 5s;
+
+/// Makes sure that the show does not depend on `node`.
+Result<> ensure_redundancy(const ClusterClient& client, const Rig& rig, NodeId node) {
+  if (rig.get_role(node) == Role::kPlayer) {
+    const auto surface = wait_for_standby(client, rig, rig.get_surface(node));
+    if (!surface) return tl::unexpected(surface.error());
+    return surface->on_air == node ? put_on_air(client, rig, rig.get_partner(node)) : Result<>();
+  }
+  const auto is_dispensable = [&](const ClusterStatus& status) {
+    return has_majority_without(rig, status.healthy_voters, node);
+  };
+  if (client.wait_until(is_dispensable, kQuorumTimeout)) return {};
+  return make_error("the other healthy voters are not a majority");
+}
+
+Result<> restart_endpoint(const ClusterConfig& config, const ClusterClient& client,
+                          NodeId endpoint) {
+  const auto node = find_assigned_node(config, config.hosts, endpoint);
+  if (node) {
+    if (auto result = ensure_redundancy(client, config.rig, *node); !result) return result;
+  }
+  const MaintenanceClient maintenance(config, endpoint);
+  const auto previous = maintenance.restart_process();
+  if (!previous) return tl::unexpected(previous.error());
+  const auto has_restarted = [&] {
+    const auto state = maintenance.get_state();
+    return state && state->incarnation != previous->incarnation;
+  };
+  if (!poll_until(has_restarted, kStartTimeout)) {
+    return make_error("it did not start within {} s; see its log", kStartTimeout / 1s);
+  }
+  return node ? wait_until_in_service(client, config.rig, *node) : Result<>();
+}
+
+}  // namespace
+
+Result<> restart_endpoints(const ClusterConfig& config, std::vector<NodeId> endpoints,
+                           const ProgressHandler& report_progress) {
+  const ClusterClient client(config);
+  const auto latest = client.get_status();
+  if (!latest) return tl::unexpected(latest.error());
+  if (const auto leader = latest->status.leader) {
+    // The whole restart then costs one election.
+    const NodeId last = get_assigned_endpoint(config, config.hosts, *leader);
+    if (std::erase(endpoints, last) > 0) endpoints.push_back(last);
+  }
+  for (const NodeId endpoint : endpoints) {
+    const std::string& name = get_endpoint(config, endpoint).name;
+    if (const auto result = restart_endpoint(config, client, endpoint); !result) {
+      return make_error("stopped at {}: {}", name, result.error().message);
+    }
+    report_progress(fmt::format("Restarted {}.", name));
+  }
+  return {};
+}
+
+}  // namespace cuelock

@@ -1,0 +1,106 @@
+#include "maintenance/host_inspection.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "config/media_versions.h"
+#include "config/secrets.h"
+#include "maintenance/link_measurement.h"
+#include "model/disk.h"
+#include "runtime/scheduling.h"
+#include "system/clock.h"
+#include "system/files.h"
+#include "system/system_call.h"
+#include "wire/secure_channel.h"
+
+namespace cuelock {
+namespace {
+
+constexpr std::size_t kSyncSampleCount = 9;
+
+/// Overwrites and syncs one block, as a voter does for a cue.
+Duration measure_median_sync(const std::filesystem::path& directory) {
+  const auto file = open_file(directory, O_WRONLY | O_TMPFILE, kPrivateFileMode);
+  const std::string block(kDiskBlockBytes, 'x');
+  std::array<Duration, kSyncSampleCount> durations{};
+  for (Duration& duration : durations) {
+    const LocalTime start = read_monotonic_clock();
+    write_at(file, 0, block);
+    check_system_call(::fdatasync(file.get()), "fdatasync");
+    duration = read_monotonic_clock() - start;
+  }
+  std::ranges::sort(durations);
+  return durations[kSyncSampleCount / 2];
+}
+
+void inspect_disk(const std::filesystem::path& directory, HostInspection& inspection) {
+  try {
+    std::filesystem::create_directories(directory);
+    inspection.free_disk_bytes =
+        static_cast<std::int64_t>(std::filesystem::space(directory).available);
+    inspection.median_sync_us = measure_median_sync(directory) / 1us;
+  } catch (const std::system_error& error) {
+    inspection.disk_error = error.what();
+  }
+}
+
+std::int64_t get_receive_buffer_bytes(const UdpSocket& socket) {
+  int byte_count = 0;
+  socklen_t size = sizeof byte_count;
+  check_system_call(
+      ::getsockopt(socket.get_descriptor(), SOL_SOCKET, SO_RCVBUF, &byte_count, &size),
+      "getsockopt");
+  // The kernel reports twice the requested size; see socket(7).
+  return byte_count / 2;
+}
+
+std::vector<std::string> list_complete_versions(const LocalEndpoint& endpoint) {
+  ClusterConfig config = endpoint.config;
+  apply_host_table(config, {});
+  std::vector<std::string> versions;
+  for (const MediaVersion version : list_media_versions(config)) {
+    const auto reader = open_media_version(config, endpoint.settings.id, version);
+    if (reader && (*reader)->has_all_files()) versions.push_back(format_media_version(version));
+  }
+  return versions;
+}
+
+}  // namespace
+
+std::string_view get_program_version() {
+  return CUELOCK_VERSION;
+}
+
+std::uint64_t hash_settings(const ClusterConfig& config) {
+  const Rig& rig = config.rig;
+  std::string text =
+      fmt::format("{} {} {} {} {}", config.cluster_id, format_frame_rate(rig.frame_rate),
+                  rig.lead_frames, rig.render_window.count(), rig.media_version.value);
+  for (const Surface& surface : rig.surfaces) {
+    text += fmt::format("\n{} {} {}", surface.name, surface.optional, surface.output_delay_frames);
+  }
+  for (const NodeConfig& endpoint : list_endpoints(config)) {
+    text += fmt::format("\n{} {} {}", endpoint.name, endpoint.host, endpoint.cluster_port);
+  }
+  return hash_bytes(text);
+}
+
+HostInspection inspect_host(const LocalEndpoint& endpoint, const HostTable& hosts) {
+  UdpSocket socket(endpoint.get_source_address(), kMaxDatagramBytes);
+  HostInspection inspection{.program_version = std::string(get_program_version()),
+                            .settings_hash = hash_settings(endpoint.config),
+                            .socket_buffer_bytes = get_receive_buffer_bytes(socket),
+                            .links = measure_links(endpoint, hosts, socket),
+                            .exposed_secrets = list_exposed_secrets(endpoint.config)};
+  inspection.has_real_time_priority = set_thread_priority(Priority::kSink);
+  set_thread_priority(Priority::kNormal);
+  if (endpoint.settings.http_port != 0) inspect_disk(endpoint.settings.data_directory, inspection);
+  if (!endpoint.settings.media_directory.empty()) {
+    inspection.media_versions = list_complete_versions(endpoint);
+  }
+  return inspection;
+}
+
+}  // namespace cuelock

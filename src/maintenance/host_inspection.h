@@ -1,0 +1,16 @@
+#pragma once
+
+#include "maintenance/local_endpoint.h"
+#include "maintenance/messages.h"
+
+namespace cuelock {
+
+[[nodiscard]] std::string_view get_program_version();
+/// Covers the settings that must be equal on all hosts.
+[[nodiscard]] std::uint64_t hash_settings(const ClusterConfig& config);
+
+/// Measures this host for `cuelock preflight`. It blocks, and leaves the calling thread at normal
+/// priority. Throws std::system_error.
+[[nodiscard]] HostInspection inspect_host(const LocalEndpoint& endpoint, const HostTable& hosts);
+
+}  // namespace cuelock

@@ -1,0 +1,21 @@
+#pragma once
+
+// The reply to MaintenanceVerb::kCollect. Each file is its path within the data directory, its
+// content in chunks, and an empty message. An empty path ends the reply. The client names no path.
+
+#include "maintenance/secure_stream.h"
+#include "media/host_budget.h"
+
+namespace cuelock {
+
+inline constexpr std::int64_t kCollectBytesPerSecond = 20 * kMegabyte;
+
+/// Sends the frame logs and then the cue log, so that the copy has every entry that a copied tick
+/// presents. The node may be writing them. Throws std::system_error.
+void send_logs(SecureStream& stream, const std::filesystem::path& data_directory,
+               const RateLimiter& limiter, const StopSignal& stop);
+
+/// Returns the number of bytes written under `data_directory`. Throws std::system_error.
+std::uint64_t receive_logs(SecureStream& stream, const std::filesystem::path& data_directory);
+
+}  // namespace cuelock

@@ -1,0 +1,111 @@
+#include "maintenance/maintenance_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "maintenance/local_endpoint.h"
+#include "maintenance/log_transfer.h"
+#include "system/address.h"
+
+namespace cuelock {
+namespace {
+
+/// Any one answer usually has every assignment, so a dead host is not worth a long wait.
+constexpr Duration kRefreshTimeout = 500ms;
+/// The sink of the largest rig probes its links for several seconds.
+constexpr Duration kReplyTimeout = 30s;
+
+}  // namespace
+
+MaintenanceClient::MaintenanceClient(const ClusterConfig& config, NodeId endpoint,
+                                     Duration connect_timeout)
+    : key_(config.maintenance_key),
+      endpoint_(get_endpoint(config, endpoint)),
+      connect_timeout_(connect_timeout) {}
+
+MaintenanceClient MaintenanceClient::create_for_node(const ClusterConfig& config, NodeId node) {
+  return {config, get_assigned_endpoint(config, config.hosts, node)};
+}
+
+template <typename Reply, typename Receiver>
+Result<Reply> MaintenanceClient::send_request(const MaintenanceRequest& request,
+                                              const Receiver& receive) const {
+  const auto address = resolve_address(endpoint_.host, endpoint_.cluster_port);
+  if (!address) return tl::unexpected(address.error());
+  try {
+    const StopSignal stop;
+    Connection connection(bind_tcp_socket({.sin_family = AF_INET}), stop);
+    connection.connect_to(get_deferred_address(*address));
+    SecureStream stream(std::move(connection), key_, Connection::Side::kClient, connect_timeout_);
+    std::ignore = stream.receive_message(0);
+    stream.send_message(encode_maintenance_message(request));
+    if constexpr (!std::is_same_v<Reply, EndpointState>) stream.set_timeout(kReplyTimeout);
+    return receive(stream);
+  } catch (const std::system_error& error) {
+    return make_error("{} at {}:{}: {}", endpoint_.name, endpoint_.host,
+                      endpoint_.cluster_port + kDeferredPortOffset, error.what());
+  }
+}
+
+template <typename Reply>
+Result<Reply> MaintenanceClient::request_message(MaintenanceVerb verb,
+                                                 const HostAssignment& assignment) const {
+  return send_request<Reply>({verb, endpoint_.name, assignment}, [](SecureStream& stream) {
+    return decode_maintenance_message<Reply>(stream.receive_message(kMaxMaintenanceReplyBytes));
+  });
+}
+
+Result<EndpointState> MaintenanceClient::get_state() const {
+  return request_message<EndpointState>(MaintenanceVerb::kGetState);
+}
+
+Result<HostInspection> MaintenanceClient::inspect_host() const {
+  return request_message<HostInspection>(MaintenanceVerb::kInspect);
+}
+
+Result<EndpointState> MaintenanceClient::propose_assignment(
+    const HostAssignment& assignment) const {
+  return request_message<EndpointState>(MaintenanceVerb::kAssign, assignment);
+}
+
+Result<EndpointState> MaintenanceClient::restart_process() const {
+  return request_message<EndpointState>(MaintenanceVerb::kRestart);
+}
+
+Result<std::uint64_t> MaintenanceClient::collect_logs(
+    const std::filesystem::path& data_directory) const {
+  return send_request<std::uint64_t>(
+      {MaintenanceVerb::kCollect, endpoint_.name},
+      [&](SecureStream& stream) { return receive_logs(stream, data_directory); });
+}
+
+HostTable fetch_host_table(const ClusterConfig& config, std::span<const NodeId> endpoints,
+                           Duration timeout) {
+  std::vector<std::future<Result<EndpointState>>> states;
+  for (const NodeId endpoint : endpoints) {
+    states.push_back(std::async(std::launch::async, &MaintenanceClient::get_state,
+                                MaintenanceClient(config, endpoint, timeout)));
+  }
+  HostTable hosts = config.hosts;
+  for (auto& future : states) {
+    if (const auto state = future.get()) hosts.merge_assignments(state->assignments);
+  }
+  try {
+    update_replacements_file(config, hosts);
+  } catch (const std::system_error& error) {
+    spdlog::debug("the next command will ask again: {}", error.what());
+  }
+  return hosts;
+}
+
+Result<ClusterConfig> load_current_config(const std::filesystem::path& directory) {
+  auto config = load_cluster_config(directory);
+  if (!config || config->spares.empty()) return config;
+  std::vector<NodeId> endpoints = config->rig.list_nodes(Role::kVoter);
+  for (const NodeConfig& spare : config->spares) endpoints.push_back(spare.id);
+  apply_host_table(*config, fetch_host_table(*config, endpoints, kRefreshTimeout));
+  return config;
+}
+
+}  // namespace cuelock

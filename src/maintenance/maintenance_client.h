@@ -1,0 +1,50 @@
+#pragma once
+
+#include <span>
+
+#include "base/time.h"
+#include "config/cluster_config.h"
+#include "maintenance/messages.h"
+
+namespace cuelock {
+
+inline constexpr Duration kMaintenanceConnectTimeout = 2s;
+
+/// A blocking client of one endpoint. Each call uses a new connection.
+class MaintenanceClient {
+ public:
+  /// `endpoint` is an index of `list_endpoints`.
+  MaintenanceClient(const ClusterConfig& config, NodeId endpoint,
+                    Duration connect_timeout = kMaintenanceConnectTimeout);
+  /// A client of the endpoint that runs `node` according to `config.hosts`.
+  [[nodiscard]] static MaintenanceClient create_for_node(const ClusterConfig& config, NodeId node);
+
+  [[nodiscard]] Result<EndpointState> get_state() const;
+  [[nodiscard]] Result<HostInspection> inspect_host() const;
+  /// These return the state from before the request.
+  [[nodiscard]] Result<EndpointState> propose_assignment(const HostAssignment& assignment) const;
+  [[nodiscard]] Result<EndpointState> restart_process() const;
+  /// Returns the number of bytes written under `data_directory`.
+  [[nodiscard]] Result<std::uint64_t> collect_logs(
+      const std::filesystem::path& data_directory) const;
+
+ private:
+  template <typename Reply, typename Receiver>
+  Result<Reply> send_request(const MaintenanceRequest& request, const Receiver& receive) const;
+  template <typename Reply>
+  Result<Reply> request_message(MaintenanceVerb verb, const HostAssignment& assignment = {}) const;
+
+  ClusterKey key_;
+  NodeConfig endpoint_;
+  Duration connect_timeout_;
+};
+
+/// Asks `endpoints` in parallel, and merges `config.hosts` with the tables of those that answer.
+/// It stores the result in the cluster directory if that is writable.
+[[nodiscard]] HostTable fetch_host_table(const ClusterConfig& config,
+                                         std::span<const NodeId> endpoints, Duration timeout);
+
+/// `load_cluster_config`, with the replacements that the voters' hosts and the spares know of.
+[[nodiscard]] Result<ClusterConfig> load_current_config(const std::filesystem::path& directory);
+
+}  // namespace cuelock

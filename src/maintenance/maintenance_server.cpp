@@ -1,0 +1,73 @@
+#include "maintenance/maintenance_server.h"
+
+#include "maintenance/host_inspection.h"
+#include "maintenance/log_transfer.h"
+
+namespace cuelock {
+
+MaintenanceServer::MaintenanceServer(const LocalEndpoint& endpoint, Incarnation incarnation,
+                                     std::function<void()> on_input)
+    : endpoint_(endpoint),
+      incarnation_(incarnation),
+      on_input_(std::move(on_input)),
+      announcer_(endpoint),
+      acceptor_(
+          "maintenance", get_deferred_address(endpoint.get_address()), [](in_addr) { return true; },
+          std::bind_front(&MaintenanceServer::serve_connection, this)) {}
+
+std::optional<HostAssignment> MaintenanceServer::take_proposal() {
+  if (!has_proposal_) return std::nullopt;
+  const std::scoped_lock lock(proposal_mutex_);
+  has_proposal_ = false;
+  return proposal_;
+}
+
+void MaintenanceServer::serve_connection(Connection connection, const StopSignal& stop) {
+  SecureStream stream(std::move(connection), endpoint_.config.maintenance_key,
+                      Connection::Side::kServer, kHandshakeTimeout);
+  stream.send_message({});
+  const auto request = decode_maintenance_message<MaintenanceRequest>(
+      stream.receive_message(kMaxMaintenanceRequestBytes));
+  if (!request || request->endpoint != endpoint_.settings.name) return;
+  stream.set_timeout(kBulkTransferTimeout);
+  if (request->verb == MaintenanceVerb::kInspect) {
+    send_inspection(stream);
+  } else if (request->verb == MaintenanceVerb::kCollect) {
+    send_node_logs(stream, stop);
+  } else {
+    // The reply comes first, because a restart closes the connection.
+    stream.send_message(encode_maintenance_message(
+        EndpointState{endpoint_.node, incarnation_, announcer_.get_hosts().list_assignments()}));
+    forward_request(*request);
+  }
+}
+
+void MaintenanceServer::send_inspection(SecureStream& stream) const {
+  HostInspection inspection = inspect_host(endpoint_, announcer_.get_hosts());
+  if (const Duration error = clock_error_; error != kNoClock) {
+    inspection.clock_error_us = error / 1us;
+  }
+  stream.send_message(encode_maintenance_message(inspection));
+}
+
+void MaintenanceServer::send_node_logs(SecureStream& stream, const StopSignal& stop) const {
+  if (!endpoint_.node) return;
+  const HostBudget budget(endpoint_.config.get_budget_path());
+  auto& schedules = budget.get_schedules();
+  send_logs(stream, endpoint_.config.get_node(*endpoint_.node).data_directory,
+            {schedules.upload, schedules.pause_end, kCollectBytesPerSecond}, stop);
+}
+
+void MaintenanceServer::forward_request(const MaintenanceRequest& request) {
+  if (request.verb == MaintenanceVerb::kGetState) return;
+  if (request.verb == MaintenanceVerb::kRestart) {
+    is_restart_requested_ = true;
+  } else {
+    const std::scoped_lock lock(proposal_mutex_);
+    proposal_ = request.assignment;
+    has_proposal_ = true;
+  }
+  on_input_();
+}
+
+}  // namespace cuelock

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "maintenance/host_announcer.h"
+#include "maintenance/messages.h"
+#include "maintenance/secure_stream.h"
+#include "transfer/connection_acceptor.h"
+
+namespace cuelock {
+
+/// Answers `preflight`, `replace`, `restart` and `collect` on low-priority threads. Its public
+/// methods are for the protocol thread, and take a lock only when a host is being replaced.
+class MaintenanceServer {
+ public:
+  /// `on_input` must cause the protocol thread to call `take_proposal` and `is_restart_requested`.
+  /// Throws std::system_error if it cannot listen.
+  MaintenanceServer(const LocalEndpoint& endpoint, Incarnation incarnation,
+                    std::function<void()> on_input);
+
+  void set_hosts(const HostTable& hosts) { announcer_.set_hosts(hosts); }
+  void set_clock_error(std::optional<Duration> error) {
+    clock_error_.store(error.value_or(kNoClock), std::memory_order_relaxed);
+  }
+  /// The last assignment that a client has asked for. Clients repeat theirs until it commits.
+  [[nodiscard]] std::optional<HostAssignment> take_proposal();
+  [[nodiscard]] bool is_restart_requested() const { return is_restart_requested_; }
+
+ private:
+  static constexpr Duration kNoClock = Duration::max();
+
+  void serve_connection(Connection connection, const StopSignal& stop);
+  void send_inspection(SecureStream& stream) const;
+  void send_node_logs(SecureStream& stream, const StopSignal& stop) const;
+  void forward_request(const MaintenanceRequest& request);
+
+  const LocalEndpoint& endpoint_;
+  const Incarnation incarnation_;
+  const std::function<void()> on_input_;
+  HostAnnouncer announcer_;
+  std::atomic<Duration> clock_error_ = kNoClock;
+  std::atomic<bool> is_restart_requested_ = false;
+  std::atomic<bool> has_proposal_ = false;
+  std::mutex proposal_mutex_;
+  HostAssignment proposal_;
+  ConnectionAcceptor acceptor_;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,49 @@
+#include "maintenance/messages.h"
+
+#include <boost/describe.hpp>
+#include <boost/json/serialize.hpp>
+#include <boost/json/value_from.hpp>
+#include <boost/json/value_to.hpp>
+
+#include "control/json_reader.h"
+
+namespace cuelock {
+
+// NOLINTBEGIN(readability-identifier-naming): the macros declare Boost's names.
+BOOST_DESCRIBE_ENUM(MaintenanceVerb, kGetState, kInspect, kAssign, kRestart, kCollect)
+BOOST_DESCRIBE_STRUCT(NodeId, (), (value))
+BOOST_DESCRIBE_STRUCT(Incarnation, (), (value))
+BOOST_DESCRIBE_STRUCT(HostAssignment, (), (node, generation, spare))
+BOOST_DESCRIBE_STRUCT(MaintenanceRequest, (), (verb, endpoint, assignment))
+BOOST_DESCRIBE_STRUCT(EndpointState, (), (node, incarnation, assignments))
+BOOST_DESCRIBE_STRUCT(LinkMeasurement, (), (peer, sent_count, lost_count, median_round_trip_us))
+BOOST_DESCRIBE_STRUCT(HostInspection, (),
+                      (program_version, settings_hash, has_real_time_priority, socket_buffer_bytes,
+                       clock_error_us, links, disk_error, median_sync_us, free_disk_bytes,
+                       media_versions, exposed_secrets))
+// NOLINTEND(readability-identifier-naming)
+
+template <typename Value>
+std::string encode_maintenance_message(const Value& value) {
+  return serialize(boost::json::value_from(value));
+}
+
+template <typename Value>
+Result<Value> decode_maintenance_message(std::string_view text) {
+  const auto json = parse_json(text);
+  if (!json) return tl::unexpected(json.error());
+  auto value = boost::json::try_value_to<Value>(*json);
+  if (!value) return make_error("the peer runs another version: {}", value.error().message());
+  return *std::move(value);
+}
+
+template std::string encode_maintenance_message(const MaintenanceRequest&);
+template std::string encode_maintenance_message(const EndpointState&);
+template std::string encode_maintenance_message(const HostInspection&);
+template std::string encode_maintenance_message(const HostAssignment&);
+template Result<MaintenanceRequest> decode_maintenance_message(std::string_view);
+template Result<EndpointState> decode_maintenance_message(std::string_view);
+template Result<HostInspection> decode_maintenance_message(std::string_view);
+template Result<HostAssignment> decode_maintenance_message(std::string_view);
+
+}  // namespace cuelock

@@ -1,0 +1,71 @@
+#pragma once
+
+// The maintenance protocol: a client connects, the server sends an empty message to prove its key,
+// and the client sends one request.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "model/host_table.h"
+
+namespace cuelock {
+
+inline constexpr std::size_t kMaxMaintenanceRequestBytes = 1024;
+inline constexpr std::size_t kMaxMaintenanceReplyBytes = 1U << 20U;
+
+/// The reply is an EndpointState, except where stated.
+enum class MaintenanceVerb : std::uint8_t {
+  kGetState,
+  kInspect,  ///< The reply is a HostInspection.
+  kAssign,   ///< Only the leader acts on it. The result appears in later states.
+  kRestart,
+  kCollect,  ///< See log_transfer.h.
+};
+
+struct MaintenanceRequest {
+  MaintenanceVerb verb = MaintenanceVerb::kGetState;
+  /// The intended receiver. Any other closes the connection.
+  std::string endpoint;
+  HostAssignment assignment;
+};
+
+struct EndpointState {
+  /// Unset while the endpoint is idle.
+  std::optional<NodeId> node;
+  Incarnation incarnation;
+  std::vector<HostAssignment> assignments;
+};
+
+struct LinkMeasurement {
+  std::string peer;
+  std::int64_t sent_count = 0;
+  std::int64_t lost_count = 0;
+  std::int64_t median_round_trip_us = 0;
+};
+
+struct HostInspection {
+  std::string program_version;
+  std::uint64_t settings_hash = 0;
+  bool has_real_time_priority = false;
+  std::int64_t socket_buffer_bytes = 0;
+  /// Unset on an idle endpoint, and on a node that lacks the show time.
+  std::optional<std::int64_t> clock_error_us;
+  std::vector<LinkMeasurement> links;
+  /// Empty if the data directory is writable. The disk is not measured for a player.
+  std::string disk_error;
+  std::optional<std::int64_t> median_sync_us;
+  std::int64_t free_disk_bytes = 0;
+  /// The versions whose files are all present.
+  std::vector<std::string> media_versions;
+  std::vector<std::string> exposed_secrets;
+};
+
+/// JSON, for MaintenanceRequest, EndpointState, HostInspection and HostAssignment.
+template <typename Value>
+[[nodiscard]] std::string encode_maintenance_message(const Value& value);
+template <typename Value>
+[[nodiscard]] Result<Value> decode_maintenance_message(std::string_view text);
+
+}  // namespace cuelock
