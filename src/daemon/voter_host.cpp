@@ -48,7 +48,10 @@ class NameReporter {
 }  // namespace
 
 void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop) {
+  const auto cores = list_allowed_cores();
+  if (const auto core = find_disk_core(config)) set_thread_cores(std::array{*core});
   FileDisk disk(node.data_directory, node.marker_path, loop.make_waker());
+  set_thread_cores(cores);
   // Reading or fetching a long log must not starve the players of this host.
   set_thread_priority(Priority::kNormal);
   Voter voter(loop.get_context(), disk);

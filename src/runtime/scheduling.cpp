@@ -37,9 +37,17 @@ void set_thread_cores(std::span<const int> cores) {
   check_system_call(::sched_setaffinity(0, sizeof(mask), &mask), "sched_setaffinity");
 }
 
+std::optional<int> find_disk_core(const ClusterConfig& config) {
+  constexpr std::size_t kMinCoreCount = 8;
+  const auto cores = list_allowed_cores();
+  return config.split_player_cores && cores.size() >= kMinCoreCount ? std::optional(cores.back())
+                                                                    : std::nullopt;
+}
+
 void apply_node_scheduling(const ClusterConfig& config, NodeId node) {
   const Role role = config.rig.get_role(node);
-  const std::vector<int> cores = list_allowed_cores();
+  std::vector<int> cores = list_allowed_cores();
+  if (find_disk_core(config)) cores.pop_back();
   if (role == Role::kPlayer && config.split_player_cores && cores.size() >= kSlotCount) {
     const std::size_t middle = cores.size() / 2;
     // Alternating by surface spreads the on-air players, which the cue path wakes, over all cores.

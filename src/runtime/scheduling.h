@@ -30,6 +30,10 @@ bool set_thread_priority(Priority priority);
 [[nodiscard]] std::vector<int> list_allowed_cores();
 void set_thread_cores(std::span<const int> cores);
 
+/// On a machine that runs the whole rig, the core that the voters' disk threads use and the players
+/// do not. A sync needs a kernel worker on its core, which any real-time thread there would delay.
+[[nodiscard]] std::optional<int> find_disk_core(const ClusterConfig& config);
+
 /// Gives the calling thread the priority of the node's role and, for a player with
 /// `split_player_cores`, one half of the allowed cores. Call it before starting any thread.
 void apply_node_scheduling(const ClusterConfig& config, NodeId node);

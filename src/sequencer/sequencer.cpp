@@ -14,6 +14,11 @@ constexpr std::size_t kMaxBatchCount = 1000;
 /// therefore grows, from a sixth of this interval after a quiet period to all of it.
 constexpr Duration kSustainedBatchInterval = 4ms;
 constexpr int kBatchGapDivisor = 6;
+constexpr Duration kMaxReleaseWait = 20ms;
+/// A few requests at once are usually the start of a burst that is arriving through several voters.
+
+constexpr Duration kBurstGap = 300us;
+constexpr Duration kMaxBurstWait = 1ms;
 
 }  // namespace
 
@@ -30,15 +35,30 @@ Sequencer::Sequencer(NodeContext& context, VoterStore& store, Ledger& ledger,
       release_index_(std::max(release_index, ledger.get_state().release_index)) {}
 
 void Sequencer::submit_requests(ForwardedRequests requests) {
-  if (queued_requests_.empty()) queued_count_ = 0;
+  if (queued_requests_.empty()) {
+    queued_count_ = 0;
+    first_queued_time_ = context_.now;
+  }
+  last_queued_time_ = context_.now;
   if (ledger_.get_state().undecided.size() + queued_count_ >= kMaxUndecidedCount) return;
   queued_count_ += requests.sizes.size();
   queued_requests_.push_back(std::move(requests));
 }
 
+bool Sequencer::is_batch_due(LogIndex commit_index) {
+  if (queued_requests_.empty() || !context_.check_deadline(next_batch_time_)) return false;
+  // A third batch in flight would only take processor time from the first, so batches grow instead.
+  // The wait for a release is bounded, because the request that unblocks it may be in the queue.
+  const auto [index, time] = recent_batches_.front();
+  const auto unreleased = store_.get_log().find_last_timed(release_index_, index);
+  if (index > commit_index || (unreleased && !context_.check_deadline(time + kMaxReleaseWait)))
+    return false;
+  return queued_count_ == 1 || queued_count_ >= kMaxBatchCount ||
+         context_.check_deadline(
+             std::min(last_queued_time_ + kBurstGap, first_queued_time_ + kMaxBurstWait));
+}
+
 void Sequencer::stamp_batch() {
-  if (!is_accepting()) queued_requests_.clear();
-  if (queued_requests_.empty() || !context_.check_deadline(next_batch_time_)) return;
   sustained_time_ = std::max(sustained_time_, context_.now) + kSustainedBatchInterval;
   next_batch_time_ = context_.now + (sustained_time_ - context_.now) / kBatchGapDivisor;
   const auto inputs = get_stamp_inputs();
@@ -48,6 +68,7 @@ void Sequencer::stamp_batch() {
     count += queued_requests_.front().sizes.size();
   }
   queued_count_ -= count;
+  recent_batches_ = {recent_batches_.back(), {store_.get_log().get_last_index(), context_.now}};
   if (queued_requests_.empty()) return;
   next_batch_time_ = context_.now;
   context_.wake_at(next_batch_time_);
@@ -124,7 +145,8 @@ void Sequencer::chase_timecode(const TimecodeTracker& tracker) {
 }
 
 void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters) {
-  stamp_batch();
+  if (!is_accepting()) queued_requests_.clear();
+  if (is_batch_due(commit_index)) stamp_batch();
   if (is_round_open()) check_unreleased_requests();
   if (is_round_open()) {
     const auto after =

@@ -37,6 +37,7 @@ class Sequencer {
   [[nodiscard]] StampInputs get_stamp_inputs() const;
 
   LogIndex append_operation(Operation operation);
+  [[nodiscard]] bool is_batch_due(LogIndex commit_index);
   void stamp_batch();
   void stamp_requests(const ForwardedRequests& requests, const StampInputs& inputs);
   void start_round();
@@ -62,6 +63,10 @@ class Sequencer {
   std::int64_t report_sequence_ = 0;
   std::deque<ForwardedRequests> queued_requests_;
   std::size_t queued_count_ = 0;
+  LocalTime first_queued_time_;
+  LocalTime last_queued_time_;
+  /// The last index and the time of the last two batches.
+  std::array<std::pair<LogIndex, LocalTime>, 2> recent_batches_;
   LocalTime next_batch_time_ = kDistantPast;
   /// When the batches so far would end at the sustained rate.
   LocalTime sustained_time_ = kDistantPast;

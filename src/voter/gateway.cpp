@@ -68,7 +68,8 @@ Gateway::Attempt Gateway::take_waiting_attempt() {
 
 std::vector<ForwardedRequests> Gateway::poll(const View& view) {
   if (view.unavailability == RefusalReason::kNone) available_time_ = context_.now;
-  admission_.observe_log(ledger_.get_requests().get_records().size());
+  admission_.observe_log(ledger_.get_requests().get_records().size(),
+                         ledger_.get_state().undecided.size());
   admit_waiting_attempts();
   const bool scans_all = view != view_ || context_.now >= next_scan_time_;
   const bool leader_changed =
