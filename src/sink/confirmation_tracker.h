@@ -1,23 +1,22 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "timeline/request_queue.h"
 
 namespace cuelock {
 
-/// Collects, for each released cue, the surfaces that have not confirmed it. A cue's result is
-/// fixed when none is left, when those left are dark, or when its frame has passed.
+/// Collects, for the cues of each release and frame, the surfaces that have not confirmed them. The
+/// result is fixed when none is left, when those left are dark, or when the frame has passed.
 class ConfirmationTracker {
  public:
+  /// The following requests belong to a new release. `previous_index` is the one before it.
+  void start_release(LogIndex previous_index) { previous_release_ = previous_index; }
+  /// Requests are added in log order. Going back starts again from that request.
   void add_request(const TimedRequest& request);
-  void add_release(LogIndex index);
   /// `surface` shows, on their frames, the cues up to `release_index` that start at or after
   /// `first_frame`.
   void confirm_adoption(SurfaceId surface, LogIndex release_index, ShowFrame first_frame);
-  /// Applies the adoptions so far. Most are equal, and those take one pass over the cues together.
-  void apply_adoptions();
   /// Fixes the results of the cues up to `tick`. `presented` confirm those of `tick` itself.
   void close_tick(ShowFrame tick, const SurfaceSet& presented, const SurfaceSet& dark);
   /// Drops the results that a released Outcome has recorded.
@@ -27,19 +26,28 @@ class ConfirmationTracker {
   [[nodiscard]] SurfaceSet get_missing_surfaces() const;
   [[nodiscard]] bool has_cue_at(ShowFrame frame) const;
   /// The fixed results above `decided_index`, as far as they are consecutive and fit one message.
+  /// It waits for whole releases: an Outcome for a part would occupy the disks when the rest
+  /// follows.
   [[nodiscard]] Outcome get_outcome(LogIndex decided_index, LogIndex release_index) const;
 
  private:
-  struct OpenCue {
+  struct GroupKey {
+    /// The results up to here do not depend on the group.
+    LogIndex preceding_index;
     ShowFrame frame;
-    /// A lower release, which a power failure made the sink forget, has another frame for the cue.
+    auto operator<=>(const GroupKey&) const = default;
+  };
+  struct OpenGroup {
+    /// A lower release, which a power failure made the sink forget, has another frame for a cue.
     LogIndex required_release;
     SurfaceSet missing_surfaces;
+    /// With their required surfaces.
+    std::vector<UnconfirmedCue> cues;
   };
 
-  std::map<std::pair<LogIndex, ShowFrame>, SurfaceSet> adoptions_;
-  std::set<LogIndex> releases_;
-  std::map<LogIndex, OpenCue> open_cues_;
+  LogIndex previous_release_{INT64_MAX};
+  LogIndex last_index_;
+  std::map<GroupKey, OpenGroup> groups_;
   std::map<LogIndex, SurfaceSet> unconfirmed_cues_;
 };
 

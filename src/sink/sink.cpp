@@ -225,8 +225,8 @@ void Sink::release_entries() {
     release_margin_ =
         context_.rig.get_cutoff(unreleased.front().key.frame) - clock_.to_show_time(context_.now);
   }
+  confirmations_.start_release(store_.get_release().index);
   store_.write_marker(*release, open_tick_ - 1);
-  confirmations_.add_release(release->index);
   follow_log();
 }
 
