@@ -40,10 +40,12 @@ its parts pass through the same log and disks as the cues.
 
 Bounding each connection's turn is not enough. A console's 16,384 cues filled the voter, which then
 refused every other console. A limit per connection fails for a console with many connections, and one
-per address fails for consoles on one host. So the hub gives each console name a window of 2,048 cues,
-which holds the largest supported burst. Later cues wait in the hub and other consoles pass them.
+per address fails for consoles on one host. So a console is identified by its name.
 
-A panic must pass them too, and they must not run after it, so it refuses all that wait.
+The first design gave each name a window of 2,048 cues in the hub, where its later cues waited. That
+bounds the cues in progress but not their rate: a flood of 100,000 cues a second still stalled a
+48-surface cluster for seconds. The voter's rate limit (`voter/admission_control.h`) replaced it. A
+panic passes the cues that wait there, and refuses them so that none runs after it.
 
 A body of up to 1 MiB is still decoded in one turn, at about 5 µs per kB. A lower limit would move a
 burst of 2,000 cues, which is 0.6 MB, to a thread that the players of the same host preempt.
