@@ -112,7 +112,6 @@ bool Sink::execute_command(SinkVerb verb, NodeId player) {
 }
 
 void Sink::poll() {
-  confirmations_.apply_adoptions();
   const bool was_running = clock_.is_running();
   clock_.poll();
   feed_.poll(store_.get_release());
@@ -192,7 +191,6 @@ SurfaceSet Sink::present_tick(Duration lateness) {
     confirmations_.confirm_adoption(surface, players_.get_adopted_index(surface, log_),
                                     first_frame);
   }
-  confirmations_.apply_adoptions();
   recorder_.record_tick({open_tick_, context_.now, lateness, release.index, std::move(records),
                          store_.get_mute() != MuteState::kOff});
   return presented;
