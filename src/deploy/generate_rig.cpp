@@ -43,7 +43,9 @@ struct DirectorySplitter {
     for (const std::string& name : host.endpoints) {
       const NodeConfig endpoint = find_endpoint(plan.config, name).value();
       const NodeConfig& source = complete.get_node(endpoint.id);
-      if (is_new_cluster()) fs::rename(source.data_directory, directory / endpoint.data_directory);
+      if (is_new_cluster() && endpoint.role == Role::kVoter) {
+        fs::rename(source.data_directory, directory / endpoint.data_directory);
+      }
       if (!endpoint.media_directory.empty())
         link_media(source, directory / endpoint.media_directory);
       units += fmt::format("cuelock@{}.service\n", name);

@@ -82,8 +82,8 @@ std::vector<LinkMeasurement> measure_links(const LocalEndpoint& endpoint, const 
       if (round_trip && round % 2 == 0) urgent_round_trips.push_back(*round_trip);
     }
     if (urgent_round_trips.empty()) continue;
-    std::ranges::sort(urgent_round_trips);
-    links[index].median_round_trip_us = urgent_round_trips[urgent_round_trips.size() / 2] / 1us;
+    // The longer ones include the time for which a process waited for a core.
+    links[index].min_round_trip_us = std::ranges::min(urgent_round_trips) / 1us;
   }
   return links;
 }

@@ -16,7 +16,7 @@ BOOST_DESCRIBE_STRUCT(Incarnation, (), (value))
 BOOST_DESCRIBE_STRUCT(HostAssignment, (), (node, generation, spare))
 BOOST_DESCRIBE_STRUCT(MaintenanceRequest, (), (verb, endpoint, assignment))
 BOOST_DESCRIBE_STRUCT(EndpointState, (), (node, incarnation, assignments))
-BOOST_DESCRIBE_STRUCT(LinkMeasurement, (), (peer, sent_count, lost_count, median_round_trip_us))
+BOOST_DESCRIBE_STRUCT(LinkMeasurement, (), (peer, sent_count, lost_count, min_round_trip_us))
 BOOST_DESCRIBE_STRUCT(HostInspection, (),
                       (program_version, settings_hash, has_real_time_priority, socket_buffer_bytes,
                        clock_error_us, links, disk_error, median_sync_us, free_disk_bytes,

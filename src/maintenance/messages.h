@@ -42,7 +42,7 @@ struct LinkMeasurement {
   std::string peer;
   std::int64_t sent_count = 0;
   std::int64_t lost_count = 0;
-  std::int64_t median_round_trip_us = 0;
+  std::int64_t min_round_trip_us = 0;
 };
 
 struct HostInspection {
