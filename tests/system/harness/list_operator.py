@@ -98,7 +98,7 @@ class ListOperator:
         cluster.end_nodes(["sink"], signal.SIGTERM)
         cluster.end_nodes(list(cluster.processes), signal.SIGTERM)
         self._check_frames(end_frame)
-        recording.write_stalls(cluster, self._probe.collect_stalls())
+        recording.write_stalls(cluster.directory, self._probe.collect_stalls())
         if not has_outage:
             run_cuelock("verify", cluster.directory)
         lines = run_cuelock("export", "cues", cluster.directory).stdout.splitlines()

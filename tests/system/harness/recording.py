@@ -80,13 +80,13 @@ def write_verifier_inputs(cluster, record):
         history.append(line)
     history += [{"type": "cut_off", **asdict(cut_off)} for cut_off in record.cut_offs]
     write_json_lines(cluster.directory / "history.jsonl", history)
-    write_stalls(cluster, record.stalls)
+    write_stalls(cluster.directory, record.stalls)
 
 
-def write_stalls(cluster, intervals):
+def write_stalls(directory, intervals):
     stalls = [{"format": "cuelock-stalls", "version": 1}]
     stalls += [{"start_ns": start_ns, "end_ns": end_ns} for start_ns, end_ns in intervals]
-    write_json_lines(cluster.directory / "stalls.jsonl", stalls)
+    write_json_lines(directory / "stalls.jsonl", stalls)
 
 
 def assert_verifier_agrees(cluster, record, report):
