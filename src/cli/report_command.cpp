@@ -30,15 +30,18 @@ Result<ExitStatus> run_report(const ReportArguments& arguments) {
 
   boost::json::array results;
   std::string text;
-  for (const auto& [performance, passed, html] : *pages) {
+  for (const auto& [performance, passed, partial, html] : *pages) {
     const auto path = output_directory / fmt::format("performance-{}.html", performance.number);
-    write_file(path, html);
+    const bool kept = partial && std::filesystem::exists(path);
+    if (!kept) write_file(path, html);
     results.push_back({{"performance", performance.number},
                        {"name", performance.name},
                        {"passed", passed},
+                       {"kept", kept},
                        {"path", path.string()}});
-    text += fmt::format("Performance {} {}: {}\n", performance.number, passed ? "passed" : "FAILED",
-                        path.string());
+    text +=
+        fmt::format("Performance {} {}: {}{}\n", performance.number, passed ? "passed" : "FAILED",
+                    path.string(), kept ? " (kept, because rotation has removed frame logs)" : "");
   }
   fmt::print("{}", arguments.json ? boost::json::serialize(results) + "\n" : text);
   return std::ranges::all_of(*pages, &PerformancePage::passed) ? ExitStatus::kSuccess

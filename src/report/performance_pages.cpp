@@ -2,6 +2,7 @@
 
 #include "control/staged_media.h"
 #include "report/page.h"
+#include "runtime/frame_log_directory.h"
 #include "verify/cluster_files.h"
 #include "verify/evidence_files.h"
 #include "verify/log_checks.h"
@@ -17,9 +18,9 @@ Result<report::CueLabels> read_cue_labels(const ClusterConfig& config) {
   });
 }
 
-Result<PerformancePage> render_performance_page(const ClusterConfig& config,
-                                                const RecordedPerformance& performance,
-                                                const report::CueLabels& labels) {
+Result<std::optional<PerformancePage>> render_performance_page(
+    const ClusterConfig& config, const RecordedPerformance& performance,
+    const report::CueLabels& labels) {
   report::PerformanceSummary summary{performance};
   const auto verification = verify_recording(
       config, {.observe_tick = [&](const ClosedTick& tick) { summary.add_tick(tick); },
@@ -27,6 +28,9 @@ Result<PerformancePage> render_performance_page(const ClusterConfig& config,
                    [&](const auto& logged) { summary.add_request(logged, config.rig.lead_frames); },
                .performance = performance.number});
   if (!verification) return tl::unexpected(verification.error());
+  const bool rotated =
+      read_last_rotated_part(config.get_node(config.rig.get_sink()).data_directory).has_value();
+  if (rotated && !summary.first_tick) return std::nullopt;
 
   if (const auto path = config.directory / kHistoryFileName; std::filesystem::exists(path)) {
     const auto history = read_history_file(path, load_name_index(config));
@@ -35,6 +39,7 @@ Result<PerformancePage> render_performance_page(const ClusterConfig& config,
   }
   return PerformancePage{.performance = performance,
                          .passed = verification->has_passed(),
+                         .partial = rotated && summary.first_tick > performance.start_frame,
                          .html = render_page(summary, *verification, labels, config.rig)};
 }
 
@@ -52,10 +57,10 @@ Result<std::vector<PerformancePage>> render_performance_pages(const ClusterConfi
     if (number && performance.number != *number) continue;
     auto page = render_performance_page(config, performance, *labels);
     if (!page) return tl::unexpected(page.error());
-    pages.push_back(std::move(*page));
+    if (auto& rendered = *page) pages.push_back(std::move(*rendered));
   }
   if (number && pages.empty()) {
-    return make_error("{} has no performance {}; its performances are 1 to {}",
+    return make_error("{} has no recording of performance {}; its performances are 1 to {}",
                       config.directory.string(), *number, performances->size());
   }
   return pages;
