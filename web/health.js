@@ -92,7 +92,12 @@ export function renderHealth(status, rig, connection) {
   renderChildren(getElement("nodes"), nodes, (row, { name, nodeStatus }) => {
     const [nameCell, state, clockError] = row.children;
     setText(nameCell, name);
-    setIndication(state, describeNode(name, nodeStatus, status, rig));
+    setIndication(
+      state,
+      connection.isStale()
+        ? { severity: "inactive", text: "Unknown" }
+        : describeNode(name, nodeStatus, status, rig),
+    );
     const hasClock = nodeStatus && nodeStatus.show_frame !== null;
     setText(clockError, hasClock ? `±${formatMilliseconds(nodeStatus.clock_error_ns, 2)}` : "–");
   });

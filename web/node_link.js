@@ -4,6 +4,8 @@ const STATUS_TIMEOUT_MS = 500;
 const CONNECTION_TIMEOUT_MS = 10_000;
 const RECONNECT_INTERVAL_MS = 1000;
 const POLL_INTERVAL_MS = 2000;
+/** An upper bound on the relative rate of two clocks. */
+const MAX_CLOCK_DRIFT = 0.001;
 
 /**
  * @typedef {object} LinkListener
@@ -28,6 +30,7 @@ export class NodeLink {
   #subscribed = false;
   /** The node's clock minus this page's, or null before the connection's first status. */
   #clockOffset = /** @type {number | null} */ (null);
+  #clockSampleTime = 0;
   /** Since when a status is owed; Infinity between polls. */
   #waitStart = Infinity;
   /** The time of the next connection attempt or poll. */
@@ -119,15 +122,28 @@ export class NodeLink {
   async #pollStatus() {
     this.#waitStart = Math.min(this.#waitStart, performance.now());
     const response = await this.fetchJson("/v1/status");
-    if (response) this.#storeStatus(/** @type {Status} */ (response.body), response.time_ms);
+    if (!response) return;
+    if (this.#measureDelay(response.time_ms) > STATUS_TIMEOUT_MS) this.#pollStatus();
+    else this.#storeStatus(/** @type {Status} */ (response.body));
   }
 
-  /** @param {Status} status @param {number} nodeTime */
-  #storeStatus(status, nodeTime) {
+  /**
+   * How much longer than the connection's fastest message the one sent at `nodeTime` took. The
+   * transit time makes the offset too low, so a deadline errs on the early side.
+   * @param {number} nodeTime
+   */
+  #measureDelay(nodeTime) {
+    const now = performance.now();
+    const drift = (now - this.#clockSampleTime) * MAX_CLOCK_DRIFT;
+    this.#clockOffset = Math.max(nodeTime - now, (this.#clockOffset ?? -Infinity) - drift);
+    this.#clockSampleTime = now;
+    return now + this.#clockOffset - nodeTime;
+  }
+
+  /** @param {Status} status */
+  #storeStatus(status) {
     const now = performance.now();
     this.status = status;
-    // The transit time makes the offset too low, so a deadline errs on the early side.
-    this.#clockOffset = nodeTime - now;
     this.#waitStart = this.#subscribed ? now : Infinity;
     this.#nextActionTime = now + POLL_INTERVAL_MS;
   }
@@ -145,7 +161,9 @@ export class NodeLink {
         this.#resolversById.delete(message.id);
         break;
       case "status":
-        this.#storeStatus(message.status, message.time_ms);
+        // A congested link delivers a steady stream of old events.
+        if (this.#measureDelay(message.time_ms) > STATUS_TIMEOUT_MS) break;
+        this.#storeStatus(message.status);
         this.#listener.handleStatusEvent(this, message.status);
         break;
       case "decisions":

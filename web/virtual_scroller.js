@@ -8,6 +8,7 @@ export class VirtualScroller {
   #rowCount = 0;
   #viewportHeight = 0;
   #firstIndex = 0;
+  #revealedIndex = 0;
   #viewport;
 
   /** @param {HTMLElement} viewport @param {() => void} handleChange */
@@ -19,7 +20,7 @@ export class VirtualScroller {
     });
     new ResizeObserver(() => {
       this.#viewportHeight = viewport.clientHeight;
-      this.#scrollToRow(this.#firstIndex);
+      this.revealRow(this.#revealedIndex);
       handleChange();
     }).observe(viewport);
   }
@@ -45,6 +46,7 @@ export class VirtualScroller {
    * @param {number} index
    */
   revealRow(index) {
+    this.#revealedIndex = index;
     const margin = Math.floor(this.getPageSize() / 3);
     const minFirstIndex = index + margin + 1 - this.getPageSize();
     this.#scrollToRow(Math.min(Math.max(this.#firstIndex, minFirstIndex), index - margin));
