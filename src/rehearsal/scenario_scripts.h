@@ -34,6 +34,9 @@ enum class LeaderFault : std::uint8_t { kKill, kPause, kIsolation };
 [[nodiscard]] RehearsalResult run_standby_restart_all(Rehearsal& rehearsal);
 [[nodiscard]] RehearsalResult run_heartbeat_flood(Rehearsal& rehearsal);
 
+// console_scenario.cpp
+[[nodiscard]] RehearsalResult run_open_consoles(Rehearsal& rehearsal);
+
 // media_scenarios.cpp
 [[nodiscard]] RehearsalResult run_media_recovery(Rehearsal& rehearsal);
 [[nodiscard]] RehearsalResult run_media_refill(Rehearsal& rehearsal);
