@@ -1,0 +1,344 @@
+"""The operator console and the report, in Chromium."""
+
+import csv
+import json
+import os
+import signal
+import statistics
+import subprocess
+import sys
+import time
+from contextlib import closing
+from itertools import takewhile
+from pathlib import Path
+
+import pytest
+from selenium.webdriver.common.keys import Keys
+
+from harness import mock_voter, namespace, network
+from harness.browser import Browser
+from harness.cluster import BINARY, OBSERVER_HOST, Cluster, run_cuelock
+from harness.waiting import wait_until
+
+MARKUP = "<img id=injected src=x onerror=alert(1)></td>&amp;"
+FORMULA = '=HYPERLINK("x",1)'
+# Above MIN_GO_INTERVAL_MS in web/transport.js.
+GO_INTERVAL_S = 0.3
+
+# Keeps the first `arguments[0]` GO messages of the page from being sent, as a failed link would.
+INTERCEPT_GO_SCRIPT = """
+const [interceptedCount, closeSocket] = arguments;
+const send = WebSocket.prototype.send;
+window.attempts = [];
+WebSocket.prototype.send = function (text) {
+  const { path, body } = JSON.parse(text);
+  const attempt = { socket: this, body, deliverMessage: () => send.call(this, text) };
+  if (path !== "/v1/go" || attempts.push(attempt) > interceptedCount) attempt.deliverMessage();
+  else if (closeSocket) this.close();
+};"""
+DELIVER_GO_SCRIPT = """
+const [{ socket, deliverMessage }] = attempts;
+socket.addEventListener("message", ({ data }) => {
+  const { body } = JSON.parse(data);
+  if (body?.status) arguments[0](body);
+});
+deliverMessage();"""
+# Makes every message look 5 s old, as on a congested link.
+AGE_MESSAGES_SCRIPT = """
+window.parseJson = JSON.parse;
+JSON.parse = (text) => parseJson(text, (key, value) => key === "time_ms" ? value - 5000 : value);"""
+# A timer that is set in an animation frame runs after that frame's layout and paint.
+MEASURE_KEYS_SCRIPT = """
+window.latencies = [];
+addEventListener("keydown", ({ timeStamp }) =>
+  requestAnimationFrame(() => setTimeout(() => latencies.push(performance.now() - timeStamp))));"""
+
+
+@pytest.fixture(scope="module")
+def shared_browser(session_namespaces):
+    """Chromium is slow to start, so these tests share it and its network namespace."""
+    namespace.enter_network_namespace()
+    with closing(Browser()) as browser:
+        yield browser
+
+
+@pytest.fixture
+def browser(shared_browser):
+    yield shared_browser
+    shared_browser.driver.get("about:blank")
+    assert shared_browser.list_errors() == []
+
+
+@pytest.fixture
+def cluster(browser, tmp_path):
+    with closing(Cluster(tmp_path / "cluster", surface_count=2, voter_count=3)) as cluster:
+        cluster.start_nodes(cluster.nodes)
+        cluster.wait_for_redundancy()
+        yield cluster
+
+
+@pytest.fixture
+def page(cluster, browser):
+    browser.driver.get(f"{cluster.nodes['voter-0']['http_url']}/#token={cluster.token}")
+    browser.wait_for_text("#cluster-state", "Show safe")
+    return browser
+
+
+def press_go(page, expected_number):
+    time.sleep(GO_INTERVAL_S)
+    page.wait_until_enabled("#go")
+    page.press_keys(Keys.SPACE)
+    page.wait_for_text("#feedback", f"GO {expected_number}: frame")
+
+
+def post_command(cluster, path, body):
+    return cluster.send_http_request("voter-0", "POST", path, json.dumps(body))[1]
+
+
+def stop_cluster(cluster):
+    cluster.wait_for_frame(cluster.get_status()["show_frame"] + 10)
+    cluster.end_nodes(["sink"], signal.SIGTERM)
+    cluster.end_nodes(list(cluster.processes), signal.SIGTERM)
+
+
+def export_cues(cluster):
+    stop_cluster(cluster)
+    lines = run_cuelock("export", "cues", cluster.directory).stdout.splitlines()
+    return [json.loads(line) for line in lines]
+
+
+def write_reports(cluster):
+    return json.loads(run_cuelock("report", cluster.directory, "--json").stdout)
+
+
+def test_keyboard_fires_each_go_once_and_panics_and_mutes(cluster, page):
+    assert cluster.token not in page.driver.current_url
+    press_go(page, 1)
+    time.sleep(GO_INTERVAL_S)
+    page.send_key_repeat(" ")
+    # Space must not click the focused button.
+    page.driver.execute_script("document.getElementById('mute').focus()")
+    press_go(page, 2)
+    assert not cluster.get_status()["muted"]
+    assigned_text = wait_until(
+        lambda: page.get_text("#cues > :nth-child(2) > :last-child"), "cue 2"
+    )
+
+    page.press_keys("M", shift=True)
+    page.wait_for_text("#mute-banner", "Every output is black")
+    assert cluster.get_status()["muted"]
+    page.press_keys("R", shift=True)
+    page.wait_until_hidden("#mute-banner")
+
+    page.press_keys(Keys.ESCAPE)
+    page.send_key_repeat("Escape")
+    page.wait_until_hidden("#panic.confirming")
+    assert cluster.get_status("voter-0")["chase_armed"]
+    page.press_keys(Keys.ESCAPE, Keys.ESCAPE)
+    page.wait_for_text("#feedback", "Panic: frame")
+    page.wait_for_text("#chase-state", "Disarmed")
+
+    cues = export_cues(cluster)
+    assert [cue["cue_number"] for cue in cues] == ["1", "2"]
+    assert int(assigned_text.split()[0]) == cues[1]["assigned_frame"]
+
+
+def test_wall_moves_and_operates_a_surface(cluster, page):
+    script = "return document.getElementById('pictures').toDataURL()"
+    picture = page.driver.execute_script(script)
+    wait_until(lambda: page.driver.execute_script(script) != picture, "another picture")
+
+    tile = "#tiles > :nth-child(2)"
+    page.click_button(tile)
+    page.wait_for_text("#surface-name", "surface-1")
+    state = cluster.wait_for_standby("surface-1")
+    page.click_button("#takeover")
+    page.wait_for_text("#feedback", ": done")
+    cluster.wait_for_takeover(state)
+    page.click_button("#drain-b")
+    page.wait_for_text(tile, "B drained")
+    page.wait_for_text(f"{tile} mark", "A")
+
+    cluster.end_nodes(cluster.get_players("surface-1"), signal.SIGKILL)
+    page.wait_for_text(tile, "Dark")
+    page.wait_for_text("#alarms", "No player is working for surface-1")
+    page.click_button("#service")
+    page.wait_for_text(tile, "Out of service")
+    press_go(page, 1)
+
+
+def test_go_is_retried_with_its_request_id_and_never_runs_late(cluster, page):
+    page.driver.execute_script(INTERCEPT_GO_SCRIPT, 1, True)
+    press_go(page, 1)
+    script = "return attempts.map(({ socket, body }) => [socket.url, body.request_id])"
+    urls, request_ids = zip(*page.driver.execute_script(script))
+    assert len(set(urls)) > 1 and len(set(request_ids)) == 1
+
+    page.driver.refresh()
+    page.driver.execute_script(INTERCEPT_GO_SCRIPT, 100, False)
+    page.click_button("#go")
+    page.wait_for_text("#feedback", "GO unconfirmed")
+    assert page.driver.execute_async_script(DELIVER_GO_SCRIPT)["reason"] == "expired"
+    assert [cue["cue_number"] for cue in export_cues(cluster)] == ["1"]
+
+
+def test_page_fails_over_and_marks_stale_data(cluster, page):
+    with network.cut_both_ways([OBSERVER_HOST], cluster.get_hosts([*cluster.voters, "sink"])):
+        page.wait_for_text("#stale-banner", "No node has answered")
+        assert page.get_text("#cluster-state") == "No data"
+        assert not page.find_element("#go").is_enabled()
+    page.wait_for_text("#cluster-state", "Show safe")
+    assert page.get_text("#stale-banner") == ""
+
+    page.driver.execute_script(AGE_MESSAGES_SCRIPT)
+    page.wait_for_text("#stale-banner", "No node has answered")
+    page.driver.execute_script("JSON.parse = parseJson")
+    page.wait_for_text("#cluster-state", "Show safe")
+
+    # A stopped process closes no connection, so only the timeout can detect it.
+    voter = page.get_text("#active-node")
+    cluster.signal_nodes([voter], signal.SIGSTOP)
+    page.wait_for_text("#cluster-state", "Not redundant")
+    page.wait_for_text("#nodes", f"{voter}Unreachable")
+    press_go(page, 1)
+    assert page.get_text("#active-node") != voter
+
+    cluster.end_nodes(cluster.voters, signal.SIGKILL)
+    page.wait_for_text("#active-node", "sink")
+    page.press_keys(Keys.BACKSPACE, shift=True)
+    cluster.wait_for_status(lambda status: status["muted"], "the mute of a failed panic")
+
+
+def test_restarted_rig_resumes_or_starts_a_new_performance(cluster, page):
+    def restart_rig():
+        stop_cluster(cluster)
+        cluster.start_nodes(cluster.nodes)
+        cluster.wait_for_redundancy()
+        page.wait_for_text("#mute-banner", "The whole rig has restarted")
+
+    press_go(page, 1)
+    restart_rig()
+    page.click_button("#restore")
+    page.wait_for_text("#cluster-state", "Show safe")
+    assert page.get_text("#next-number") == "2"
+
+    restart_rig()
+    page.click_button("#new-performance")
+    page.press_keys("Second night", Keys.ENTER)
+    page.wait_for_text("#cluster-state", "Show safe")
+    assert page.get_text("#performance") == "Performance 2 · Second night"
+    assert page.get_text("#next-number") == "1"
+
+    # A report must not be replaced by one with fewer ticks.
+    stop_cluster(cluster)
+    report_path = Path(write_reports(cluster)[0]["path"])
+    complete_page = report_path.read_text()
+    (cluster.get_data_directory("sink") / "frames/rotated").write_text(
+        "version = 1\nlast_removed = 00000001.frames\n"
+    )
+    assert [report["kept"] for report in write_reports(cluster)] == [True, False]
+    assert report_path.read_text() == complete_page
+
+
+def test_wrong_token_is_refused_and_viewer_token_only_watches(cluster, browser):
+    browser.driver.get(f"{cluster.nodes['voter-1']['http_url']}/#token=wrong")
+    browser.wait_for_text("#token-error", "refused")
+    browser.press_keys((cluster.directory / "viewer.token").read_text().strip(), Keys.ENTER)
+    browser.wait_for_text("#access", "View only")
+    browser.press_keys(Keys.SPACE, Keys.ESCAPE, Keys.ESCAPE)
+    browser.press_keys("M", shift=True)
+    assert browser.list_texts("footer button, .toolbar button") == []
+    assert browser.get_text("#feedback") == ""
+    post_command(cluster, "/v1/go", {})
+    browser.wait_for_text("#next-number", "2")
+
+
+def test_markup_and_formulas_stay_text(cluster, page):
+    texts = [MARKUP, FORMULA]
+    cues = [f"{{ number = {index + 1}, label = '{text}' }}" for index, text in enumerate(texts)]
+    lists = f"[{{ name = '{FORMULA}', cues = [{', '.join(cues)}] }}]"
+    show_file = f"version = 1\nname = '{MARKUP}'\nlists = {lists}"
+    assert cluster.send_http_request("voter-0", "POST", "/v1/show", show_file)[0] == 200
+    post_command(cluster, "/v1/performance/start", {"name": MARKUP})
+    actions = [{"type": "stop", "surfaces": "all", "layer": 0}]
+    for text in texts:
+        post_command(cluster, "/v1/go", {"console": text})
+        post_command(cluster, "/v1/cues", {"request_id": text, "actions": actions})
+    post_command(cluster, "/v1/go", {"request_id": f"refused {MARKUP}"})
+
+    page.wait_for_text("#decisions", "end of list")
+    page.wait_for_text("#cues", FORMULA)
+    assert page.list_texts("#cues span") == texts
+    assert set(texts) <= set(page.list_texts("#decisions span"))
+    assert set(texts) <= set(page.list_texts("#decisions small"))
+    assert page.get_text("#show-name") == MARKUP
+    assert page.list_texts("#injected") == []
+
+    stop_cluster(cluster)
+    reports = write_reports(cluster)
+    assert [(report["performance"], report["passed"]) for report in reports] == [
+        (1, True),
+        (2, True),
+    ]
+    page.driver.get(Path(reports[1]["path"]).as_uri())
+    assert page.get_text("h1 span") == MARKUP
+    assert page.list_texts("#transport td:nth-child(3)")[-2:] == texts
+    assert page.list_texts("#refusals td:nth-child(4)")[0].strip() == f"refused {MARKUP}"
+    assert page.list_texts("#promises .held") == ["✓ Held"] * 4
+    assert page.list_texts("[src], [href]") == []
+
+    rows = csv.reader(run_cuelock("export", "frames", cluster.directory).stdout.splitlines())
+    first_characters = {field[0] for row in rows for field in row if field}
+    assert "".join(first_characters).isalnum()
+
+
+@pytest.mark.parametrize("open_output, expects_token", [(os.openpty, True), (os.pipe, False)])
+def test_up_prints_the_token_only_on_a_terminal(
+    session_namespaces, tmp_path, open_output, expects_token
+):
+    cluster = Cluster(tmp_path / "cluster", surface_count=1, voter_count=1)
+    read_descriptor, write_descriptor = open_output()
+    with subprocess.Popen([BINARY, "up", cluster.directory], stdout=write_descriptor) as process:
+        os.close(write_descriptor)
+        with open(read_descriptor) as output:
+            text = "".join(takewhile(lambda line: "Ctrl-C" not in line, output))
+            process.terminate()
+    assert f"Console: {cluster.nodes['voter-0']['http_url']}/" in text
+    assert (cluster.token in text) == expects_token
+
+
+def test_large_rig_and_list_are_operable(browser):
+    """With `pytest -s`, it prints the figures in docs/console.md."""
+    command = [sys.executable, mock_voter.__file__, "512", "30000"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
+        try:
+            browser.driver.get(f"{server.stdout.readline().strip()}/#token=any")
+            browser.wait_for_text("#cues", "Cue 1")
+            print(measure_responsiveness(browser))
+            browser.press_keys(Keys.END)
+            browser.wait_for_text("#cues [aria-selected=true]", "Cue 30000")
+            assert len(browser.list_texts("#cues > *")) < 30
+            assert len(browser.list_texts(".tile")) == 512
+            browser.press_keys(Keys.SPACE)
+            browser.wait_for_text("#cues [aria-current=true]", "Cue 2")
+        finally:
+            server.kill()
+
+
+def measure_responsiveness(browser):
+    driver = browser.driver
+    load_time_ms = driver.execute_script("return performance.now()")
+    driver.execute_script(MEASURE_KEYS_SCRIPT)
+    driver.execute_cdp_cmd("Performance.enable", {})
+    start_time = time.monotonic()
+    for _ in range(40):
+        browser.press_keys(Keys.PAGE_DOWN)
+        time.sleep(0.05)
+    metrics = driver.execute_cdp_cmd("Performance.getMetrics", {})["metrics"]
+    busy_time = next(metric["value"] for metric in metrics if metric["name"] == "TaskDuration")
+    latencies = driver.execute_script("return latencies")
+    return (
+        f"load_ms={load_time_ms:.0f} key_to_paint_p50_ms={statistics.median(latencies):.0f} "
+        f"key_to_paint_max_ms={max(latencies):.0f} "
+        f"main_thread_busy={busy_time / (time.monotonic() - start_time):.0%}"
+    )
