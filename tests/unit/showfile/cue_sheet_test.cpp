@@ -10,7 +10,6 @@
 namespace cuelock {
 namespace {
 
-using namespace fixtures;
 using testing::ElementsAre;
 using testing::HasSubstr;
 

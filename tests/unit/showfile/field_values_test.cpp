@@ -6,7 +6,6 @@
 namespace cuelock {
 namespace {
 
-using namespace fixtures;
 using testing::HasSubstr;
 
 TEST(FieldValuesTest, ReadsEachFormOfTime) {

@@ -3,7 +3,6 @@
 namespace cuelock {
 namespace {
 
-using namespace fixtures;
 using testing::HasSubstr;
 
 /// `keys` start on line 6.

@@ -7,7 +7,9 @@
 #include "support/core_fixtures.h"
 #include "system/files.h"
 
-namespace cuelock::fixtures {
+namespace cuelock {
+
+using fixtures::make_rig;
 
 /// The rig of `cuelock init` with its default options.
 inline Rig make_arena_rig() {
@@ -50,4 +52,4 @@ inline std::string mutate_text(std::string text) {
   return text;
 }
 
-}  // namespace cuelock::fixtures
+}  // namespace cuelock
