@@ -100,7 +100,8 @@ struct ListChase {
     const auto first =
         find_offset(schedule, anchor.first_offset + (anchor.type == kLocate ? 1 : 0));
     if (anchor.type == kStart || anchor.type == kLocate)
-      operation.layers = compute_layers(schedule, first - schedule.begin(), inputs.media);
+      operation.layers = compute_layers({schedule.begin(), first},
+                                        inputs.show.get_played_layers(list, true), inputs.media);
     if (anchor.type == kLocate) {
       for (auto& restored : operation.layers)
         freeze_layer(restored.state, ShowFrame(anchor.first_offset));

@@ -57,6 +57,51 @@ void apply_to_layers(std::vector<RestoredLayer>& layers, const Action& action, S
   }
 }
 
+/// Reads cues backwards. Nothing before a layer's last play or stop matters, so in a long list it
+/// usually needs only a few.
+class StateCollector {
+ public:
+  StateCollector(const LayerSurfaces& played, const MediaSwitch& media)
+      : open_surfaces_(played), media_(media) {
+    for (std::size_t layer = 0; layer < kLayerCount; ++layer) {
+      if (!played[layer].empty()) layers_.push_back({played[layer], layer});
+    }
+    open_layer_count_ = layers_.size();
+  }
+
+  [[nodiscard]] bool is_complete() const { return open_layer_count_ == 0; }
+
+  /// `schedule` starts `shift` frames from the origin.
+  void prepend_cues(std::span<const TimedCue> schedule, std::int64_t shift) {
+    for (auto timed = schedule.rbegin(); timed != schedule.rend() && !is_complete(); ++timed) {
+      const auto& actions = timed->cue->actions;
+      for (auto action = actions.rbegin(); action != actions.rend(); ++action)
+        prepend_action(*action, ShowFrame(timed->offset_frames + shift));
+    }
+  }
+
+  std::vector<RestoredLayer> take_layers() {
+    for (; !effective_.empty(); effective_.pop_back())
+      apply_to_layers(layers_, effective_.back().first, effective_.back().second, media_);
+    return std::move(layers_);
+  }
+
+ private:
+  void prepend_action(const Action& action, ShowFrame frame) {
+    auto& surfaces = open_surfaces_.at(action.layer);
+    if (is_missing_play(action, media_) || (surfaces & action.surfaces).empty()) return;
+    effective_.emplace_back(action, frame).first.surfaces = surfaces & action.surfaces;
+    if (action.type <= ActionType::kStop) surfaces = surfaces - action.surfaces;
+    if (surfaces.empty()) --open_layer_count_;
+  }
+
+  LayerSurfaces open_surfaces_;
+  const MediaSwitch& media_;
+  std::size_t open_layer_count_ = 0;
+  std::vector<RestoredLayer> layers_;
+  std::vector<std::pair<Action, ShowFrame>> effective_;
+};
+
 }  // namespace
 
 std::size_t find_chain_start(const CueList& list, std::size_t index) {
@@ -107,46 +152,28 @@ std::vector<TimedCue> make_timecode_schedule(const CueList& list, FrameRate fram
 }
 
 std::vector<RestoredLayer> compute_layers(std::span<const TimedCue> schedule,
-                                          std::size_t played_count, const MediaSwitch& media) {
-  std::array<SurfaceSet, kLayerCount> open_surfaces;
-  for (const auto& timed : schedule) {
-    for (const auto& action : timed.cue->actions) {
-      auto& surfaces = open_surfaces.at(action.layer);
-      if (action.type == ActionType::kPlay) surfaces = surfaces | action.surfaces;
-    }
-  }
-  std::vector<RestoredLayer> layers;
-  for (std::size_t layer = 0; layer < kLayerCount; ++layer) {
-    if (!open_surfaces[layer].empty()) layers.push_back({open_surfaces[layer], layer});
-  }
-
-  // Nothing before a layer's last play or stop matters, so few actions remain to be applied.
-  std::vector<std::pair<Action, ShowFrame>> effective;
-  for (auto index = played_count; index-- > 0;) {
-    const auto& actions = schedule[index].cue->actions;
-    for (auto action_index = actions.size(); action_index-- > 0;) {
-      const auto& action = actions[action_index];
-      auto& surfaces = open_surfaces.at(action.layer);
-      if (is_missing_play(action, media) || (surfaces & action.surfaces).empty()) continue;
-      effective.emplace_back(action, schedule[index].offset_frames).first.surfaces =
-          surfaces & action.surfaces;
-      if (action.type <= ActionType::kStop) surfaces = surfaces - action.surfaces;
-    }
-  }
-  for (; !effective.empty(); effective.pop_back())
-    apply_to_layers(layers, effective.back().first, effective.back().second, media);
-  return layers;
+                                          const LayerSurfaces& played, const MediaSwitch& media) {
+  StateCollector collector(played, media);
+  collector.prepend_cues(schedule, 0);
+  return collector.take_layers();
 }
 
 std::vector<RestoredLayer> compute_layers_before(const CueList& list, std::size_t index,
+                                                 const LayerSurfaces& played,
                                                  const MediaSwitch& media) {
-  std::vector<TimedCue> schedule;
-  schedule.reserve(list.cues.size());
-  for (std::int64_t offset = 0; schedule.size() < list.cues.size();)
-    offset = append_chain(schedule, list, schedule.size(), offset, media);
-  const auto origin = schedule.at(index).offset_frames - list.cues[index].pre_wait_frames;
-  for (auto& timed : schedule) timed.offset_frames -= origin;
-  return compute_layers(schedule, index, media);
+  StateCollector collector(played, media);
+  auto start = find_chain_start(list, index);
+  std::vector<TimedCue> chain;
+  append_chain(chain, list, start, 0, media);
+  auto shift = list.cues[index].pre_wait_frames - chain[index - start].offset_frames;
+  collector.prepend_cues(std::span(chain).first(index - start), shift);
+  while (start > 0 && !collector.is_complete()) {
+    start = find_chain_start(list, start - 1);
+    chain.clear();
+    shift -= append_chain(chain, list, start, 0, media);
+    collector.prepend_cues(chain, shift);
+  }
+  return collector.take_layers();
 }
 
 }  // namespace cuelock

@@ -4,8 +4,7 @@
 
 #include <span>
 
-#include "model/request.h"
-#include "model/resolution.h"
+#include "cuelist/loaded_show.h"
 
 namespace cuelock {
 
@@ -37,13 +36,14 @@ struct TimedCue {
                                                            FrameRate frame_rate,
                                                            const MediaSwitch& media);
 
-/// The state, after the first `played_count` cues, of every layer that `schedule` plays on.
+/// The state of the `played` layers after the cues of `schedule`.
 [[nodiscard]] std::vector<RestoredLayer> compute_layers(std::span<const TimedCue> schedule,
-                                                        std::size_t played_count,
+                                                        const LayerSurfaces& played,
                                                         const MediaSwitch& media);
 /// The same for manual GOs up to the cue at `index`, whose GO is the origin.
 [[nodiscard]] std::vector<RestoredLayer> compute_layers_before(const CueList& list,
                                                                std::size_t index,
+                                                               const LayerSurfaces& played,
                                                                const MediaSwitch& media);
 
 }  // namespace cuelock

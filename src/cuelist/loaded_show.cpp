@@ -7,6 +7,23 @@ constexpr std::int64_t kMaxEntriesBetweenParts = 65'536;
 
 }  // namespace
 
+void LoadedShow::ListIndex::add_cue(const ShowCue& cue) {
+  cue_indexes.emplace(cue.number, cue_indexes.size());
+  const bool by_timecode = in_timecode_chain || cue.timecode_frame;
+  in_timecode_chain = by_timecode && cue.continuation != Continuation::kNone;
+  for (const auto& action : cue.actions) {
+    if (action.type != ActionType::kPlay) continue;
+    played.at(action.layer) = played.at(action.layer) | action.surfaces;
+    if (by_timecode)
+      played_by_timecode.at(action.layer) = played_by_timecode.at(action.layer) | action.surfaces;
+  }
+}
+
+const LayerSurfaces& LoadedShow::get_played_layers(const CueList& list, bool timecode_only) const {
+  const auto& index = list_indexes_.at(&list - show_.lists.data());
+  return timecode_only ? index.played_by_timecode : index.played;
+}
+
 void LoadedShow::append_fragment(Show fragment, LogIndex index) {
   auto lists = std::exchange(fragment.lists, {});
   if (std::exchange(index_, index) == LogIndex()) show_ = std::move(fragment);
@@ -14,10 +31,10 @@ void LoadedShow::append_fragment(Show fragment, LogIndex index) {
     auto cues = std::exchange(list.cues, {});
     if (show_.lists.empty() || show_.lists.back().name != list.name) {
       show_.lists.push_back(std::move(list));
-      cue_indexes_.emplace_back();
+      list_indexes_.emplace_back();
     }
     for (auto& cue : cues) {
-      cue_indexes_.back().emplace(cue.number, show_.lists.back().cues.size());
+      list_indexes_.back().add_cue(cue);
       show_.lists.back().cues.push_back(std::move(cue));
     }
   }
@@ -33,7 +50,7 @@ const CueList* LoadedShow::find_list(const std::string& name, const std::string&
 
 std::optional<std::size_t> LoadedShow::find_cue(const CueList& list,
                                                 const std::string& number) const {
-  const auto& indexes = cue_indexes_.at(&list - show_.lists.data());
+  const auto& indexes = list_indexes_.at(&list - show_.lists.data()).cue_indexes;
   const auto found = indexes.find(number);
   return found == indexes.end() ? std::nullopt : std::optional(found->second);
 }

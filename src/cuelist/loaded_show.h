@@ -8,6 +8,9 @@
 
 namespace cuelock {
 
+/// For each layer, a set of surfaces.
+using LayerSurfaces = std::array<SurfaceSet, kLayerCount>;
+
 /// A show with an index of its cue numbers.
 class LoadedShow {
  public:
@@ -20,16 +23,27 @@ class LoadedShow {
   /// Resolves TransportOperation::list.
   [[nodiscard]] const CueList* find_list(const std::string& name,
                                          const std::string& cue_number = {}) const;
-  /// These two require a list of this show.
+  /// These three require a list of this show.
+  [[nodiscard]] const LayerSurfaces& get_played_layers(const CueList& list,
+                                                       bool timecode_only) const;
   [[nodiscard]] std::optional<std::size_t> find_cue(const CueList& list,
                                                     const std::string& number) const;
   [[nodiscard]] std::size_t find_playhead(const CueList& list, const Playhead& playhead) const;
   [[nodiscard]] const ConsoleGroup* find_console_group(const std::string& console) const;
 
  private:
+  struct ListIndex {
+    boost::unordered_flat_map<std::string, std::size_t> cue_indexes;
+    LayerSurfaces played;
+    LayerSurfaces played_by_timecode;
+    bool in_timecode_chain = false;
+
+    void add_cue(const ShowCue& cue);
+  };
+
   Show show_;
   LogIndex index_;
-  std::vector<boost::unordered_flat_map<std::string, std::size_t>> cue_indexes_;
+  std::vector<ListIndex> list_indexes_;
 };
 
 /// Assembles shows from their parts, so that no single entry costs a voter much time.
@@ -52,7 +66,7 @@ class ShowLoader {
   std::shared_ptr<LoadedShow> staged_;
   std::uint64_t load_id_ = 0;
   std::size_t part_count_ = 0;
-  std::array<SurfaceSet, kLayerCount> followed_surfaces_;
+  LayerSurfaces followed_surfaces_;
 };
 
 }  // namespace cuelock

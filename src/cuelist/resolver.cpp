@@ -62,7 +62,8 @@ RefusalReason resolve_list_operation(Resolution& resolution, const ShowInputs& i
   }
   if (fires_cue(verb) && index == list.cues.size()) return RefusalReason::kEndOfList;
   if (verb == kGoto || verb == kBack)
-    resolved.layers = compute_layers_before(list, index, inputs.media);
+    resolved.layers = compute_layers_before(list, index, inputs.show.get_played_layers(list, false),
+                                            inputs.media);
   if (fires_cue(verb) && (verb != kBack || current > 0)) {
     auto chain = make_chain(list, index, inputs.media);
     resolved.steps = std::move(chain.steps);

@@ -79,7 +79,7 @@ void Voter::handle_release_report(const Origin& origin, const ReleaseReport& rep
   const auto leader = raft_.get_leader();
   if (sequencer_) {
     sequencer_->receive_report(origin.node, report);
-  } else if (leader && origin.node == context_.rig.get_sink()) {
+  } else if (leader && leader != context_.id && origin.node == context_.rig.get_sink()) {
     context_.send_message(*leader, report);
   }
 }
