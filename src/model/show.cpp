@@ -9,6 +9,9 @@
 namespace cuelock {
 namespace {
 
+/// With three times as many, growing a list stalls the voters past their election timeout.
+constexpr std::size_t kMaxCueCount = 100'000;
+
 using NameSet = std::unordered_set<std::string_view>;
 
 Result<> validate_unique_name(std::string_view kind, std::string_view name, NameSet& names,
@@ -125,13 +128,17 @@ Result<> validate_show_cue(const ShowCue& cue, const Rig& rig) {
 Result<> validate_show(const Show& show, const Rig& rig) {
   NameSet names;
   std::size_t cost = 0;
+  std::size_t cue_count = 0;
   for (const auto& list : show.lists) {
+    cue_count += list.cues.size();
     if (auto result = validate_unique_name("list", list.name, names, kMaxListCount); !result)
       return result;
     if (const auto result = validate_list(list, rig); !result)
       return make_error("list {}, {}", list.name, result.error().message);
     for (const auto& cue : list.cues) cost += cue.get_cost();
   }
+  if (cue_count > kMaxCueCount)
+    return make_error("the show has {} cues; the limit is {}", cue_count, kMaxCueCount);
   if (cost > kMaxShowActionCount)
     return make_error("the show has {} actions; the limit is {}", cost, kMaxShowActionCount);
   return validate_lengths({{"name", show.name, 0, kMaxLabelBytes}}).and_then([&] {

@@ -143,9 +143,9 @@ TEST(FrameLogFormat, ReportsARemovedBlock) {
 
 TEST(FrameLogFormat, RejectsAnotherVersion) {
   auto bytes = encode_log(make_steady_ticks(1));
-  bytes[8] = 2;
+  bytes[8] = 3;
   const auto decoded = decode_log(bytes);
-  EXPECT_THAT(decoded.errors, ElementsAre(HasSubstr("version is 2")));
+  EXPECT_THAT(decoded.errors, ElementsAre(HasSubstr("version is 3")));
   EXPECT_THAT(decoded.ticks, IsEmpty());
 }
 

@@ -49,7 +49,7 @@ TEST_F(LayerTest, MediaSwitchKeepsThePositionOrEmptiesTheLayer) {
   switch_media(layer, ShowFrame(130), {.frame_counts = {200}});
   EXPECT_EQ(get_media_frame(230), 130);
   switch_media(layer, ShowFrame(230), {.frame_counts = {0}});
-  run_action({.asset = 1}, 230);
+  run_action({.asset = AssetId(1)}, 230);
   EXPECT_EQ(get_opacity(layer, ShowFrame(230)), 0);
 }
 
