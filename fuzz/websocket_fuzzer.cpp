@@ -1,0 +1,9 @@
+#include "control/websocket_frames.h"
+#include "fuzz_target.h"
+
+void cuelock::fuzz_input(std::string_view bytes) {
+  constexpr std::size_t kMaxMessageBytes = 300;
+  WebSocketReader reader;
+  while (const auto message = reader.read_message(bytes, kMaxMessageBytes).value_or(std::nullopt))
+    CUELOCK_INVARIANT(message->payload.size() <= kMaxMessageBytes);
+}

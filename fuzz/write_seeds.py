@@ -1,0 +1,51 @@
+"""Writes the seed inputs of each fuzz target to OUTPUT_DIRECTORY/TARGET/. scripts/fuzz runs it."""
+
+import json
+import struct
+import sys
+from pathlib import Path
+
+from harness.protocols import add_length_prefix, encode_bundle, encode_ltc, encode_osc
+
+OSC_MESSAGES = [
+    encode_osc("/workspace/1/list/main/go", "5.1", 1.0),
+    encode_osc("/cue/{1,2}[0-5]*/start"),
+    encode_osc("/playhead", 5.1),
+    encode_osc("/eos/out/event/cue/1/5/fire", "Label"),
+    encode_osc("/surface/l?ft/layer/[!1]/fade", 0.5, 30),
+    encode_osc("/surface/all/layer/0/play", "intro"),
+    encode_osc("/udpReplyPort", 53001),
+]
+WAV_FORMAT = struct.pack("<IHHIIHH8xH14x", 40, 0xFFFE, 1, 48000, 192000, 4, 32, 3)
+ACTION = {"type": "play", "surfaces": ["left"], "layer": 0, "asset": "intro", "loop": True}
+REQUESTS = [
+    {"actions": [ACTION, {"type": "level", "surfaces": "all", "layer": 1, "level": 0.5}]},
+    {"operations": [{"verb": "go", "cue_number": 5}, {"verb": "actions", "actions": [ACTION]}]},
+    {"target_request_id": "a", "console": "foh", "delay_frames": 9},
+    {"surface": "left", "in_service": False},
+]
+SEEDS = {
+    "artnet": [b"Art-Net\0" + bytes.fromhex("0097 000e 0000 1d3b3b17 02")],
+    # For each type of message: its field, which holds an integer and a nested message.
+    "cluster_message": [
+        bytes([(number << 3 | 2) & 127 | 128, number >> 4, 6, 8, 1, 18, 2, 8, 1])
+        for number in range(1, 40)
+    ],
+    "ltc": [encode_ltc(0, 3), b"RIFF\0\0\0\0WAVEfmt " + WAV_FORMAT + b"data" + bytes(range(68))],
+    "msc": [
+        bytes.fromhex("f07f7f0201 04 0000050000 352e31 00 31 f7 f07f000230 06 01007f7f f7"),
+        b"GMA\0MSC\0\x1c\0\0\0\xf0\x7f\x7f\x02\x7f\x015.000\x002.1\xf7",
+    ],
+    "mtc": [bytes.fromhex("f07f7f0101 21001400 f7 f100 f110 f124 f131 f140 f150 f161 f172")],
+    "osc_packet": [*OSC_MESSAGES, encode_bundle([encode_bundle(OSC_MESSAGES, unix_time=1)])],
+    "osc_stream": [add_length_prefix(encode_osc("/go")), b"\xc0/\xdb\xdc\xdb\xdd\xc0"],
+    "request_json": [json.dumps({"request_id": "b", **fields}).encode() for fields in REQUESTS],
+    "timecode_text": [b"00:09:59;29", b"29.97 NDF"],
+    "websocket": [b"\x01\x81\0\0\0\0{\x89\x80\0\0\0\0\x80\xfe\0\x80\0\0\0\0" + b"}" * 128],
+}
+
+for target, seeds in SEEDS.items():
+    directory = Path(sys.argv[1], target)
+    directory.mkdir(parents=True, exist_ok=True)
+    for index, seed in enumerate(seeds):
+        (directory / f"seed-{index}").write_bytes(seed)
