@@ -71,3 +71,8 @@ One run on one busy 8-core machine, 2 surfaces and 3 voters, time of the whole c
 
 Ten hosts in network namespaces, with a voter cut off and a player killed, both replaced, both
 returning, and a rolling restart: 0 defective ticks of 860, and 1,550 cues with none deferred.
+
+The simulator passed 1,500 seeds with 765 completed replacements. The first version of the scenario
+for the returning voter also passed without the `Readmit` rule: the wrongly elected leader committed
+its log, shut the old host out and stepped down before the test looked. It now requires that the term
+never rises.

@@ -44,12 +44,17 @@ void Cluster::advance_time(Duration duration) {
 
 void Cluster::poll_host(Host& host) {
   const auto& [ticks, events, messages, replies] = host.poll_process();
+  if (rig_.get_role(host.get_id()) == Role::kVoter) polled_voter_ = &host;
+  // The displays are connected to the new sink, so an old one affects only the network.
+  const bool is_old_sink = host.get_id() == rig_.get_sink() && &host != &get_host(host.get_id());
   for (const auto& tick : ticks) {
+    if (is_old_sink) break;
     const auto show_time = rig_.frame_rate.get_frame_start(tick.tick) + tick.lateness;
     show_time_offset_ = show_time.time_since_epoch() - get_time().time_since_epoch();
     for (auto* observer : observers_) observer->observe_tick(tick);
   }
   for (const auto name : events) {
+    if (is_old_sink) break;
     for (auto* observer : observers_) observer->observe_event(host.get_id(), name);
   }
   for (const auto& outgoing : messages) {
@@ -58,7 +63,8 @@ void Cluster::poll_host(Host& host) {
   for (const auto& answer : replies) {
     if (host.is_running()) deliver_reply(answer);
   }
-  if (host.is_running() && host.has_failed()) host.kill_process();
+  polled_voter_ = nullptr;
+  if (host.is_running() && (host.has_failed() || host.is_replaced())) host.kill_process();
 }
 
 void Cluster::deliver_reply(const AttemptReply& answer) {
@@ -100,12 +106,13 @@ void Cluster::send_message(Host& sender, const OutgoingMessage& outgoing) {
       scheduler_.schedule_task(arrival - get_time(),
                                [this, source, outgoing] { return_probe(source, outgoing); });
     }
-    get_host(destination)
-        .enqueue_message(arrival, source, sender.get_incarnation(), message, delivery);
-    for (const auto& duplicate : std::span(hosts_).subspan(nodes_.size())) {
-      if (duplicate->get_id() != destination) continue;
-      duplicate->enqueue_message(arrival, source, sender.get_incarnation(), message, delivery);
-    }
+    const auto deliver_to = [&](Host& host) {
+      if (host.get_id() != outgoing.destination || !sender.has_route_to(host)) return;
+      host.enqueue_message(arrival, source, sender.get_incarnation(), outgoing.message,
+                           outgoing.delivery);
+    };
+    deliver_to(get_host(destination));
+    for (const auto& duplicate : std::span(hosts_).subspan(nodes_.size())) deliver_to(*duplicate);
   }
   const auto arrival = arrivals.empty() ? std::nullopt : std::optional(arrivals.front());
   for (auto* observer : observers_) {
@@ -156,6 +163,7 @@ Host& Cluster::get_duplicate_host(NodeId player) {
 
 void Cluster::clear_faults() {
   network_.clear_faults();
+  drop_announcements(0s);
   for (const auto& duplicate : std::span(hosts_).subspan(nodes_.size())) duplicate->kill_process();
   for (const auto& host : hosts_) host->get_disk().clear_faults();
   start_processes();

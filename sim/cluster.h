@@ -34,6 +34,10 @@ class Cluster {
   void start_processes();
   /// A second machine with the identity of `player`, added on first use. Both get its messages.
   Host& get_duplicate_host(NodeId player);
+  /// Asks the leader, if there is one, to move `node` to a new host. That host starts once a
+  /// process knows that the assignment is committed; the old one then counts as a duplicate host.
+  void propose_replacement(NodeId node);
+  void drop_announcements(Duration duration) { announcement_loss_end_ = get_time() + duration; }
   /// Ends the link and disk faults, stops the duplicate hosts and starts every other process.
   void clear_faults();
   /// Tells the observers about an injected fault.
@@ -43,7 +47,14 @@ class Cluster {
   [[nodiscard]] const Rig& get_rig() const { return rig_; }
   [[nodiscard]] const NodeList& get_nodes() const { return nodes_; }
   [[nodiscard]] const NodeList& get_voters() const { return voters_; }
-  [[nodiscard]] Host& get_host(NodeId node) const { return *hosts_[node.value]; }
+  /// The latest host of `node`. While observers see the effects of a replaced voter, it is that
+  /// one.
+  [[nodiscard]] Host& get_host(NodeId node) const {
+    return polled_voter_ != nullptr && polled_voter_->get_id() == node ? *polled_voter_
+                                                                       : *hosts_[node.value];
+  }
+  /// The latest host of `node`, and then the others.
+  [[nodiscard]] std::vector<Host*> list_hosts(NodeId node) const;
   [[nodiscard]] Network& get_network() { return network_; }
   [[nodiscard]] Scheduler& get_scheduler() { return scheduler_; }
   [[nodiscard]] Random& get_random() { return random_; }
@@ -64,6 +75,11 @@ class Cluster {
   /// Models the ICMP error for a probe that arrives at a closed port.
   void return_probe(NodeId source, const OutgoingMessage& probe);
   void deliver_reply(const AttemptReply& answer);
+  void announce_assignments();
+  void send_assignment(const Host& sender, const HostAssignment& assignment);
+  void start_spare(const HostAssignment& assignment);
+  /// Suspends the timing checks that depend on `node`, without affecting a message.
+  void mark_links_faulty(NodeId node);
 
   Rig rig_;
   NodeList nodes_;
@@ -73,6 +89,9 @@ class Cluster {
   Network network_;
   /// Indexed by NodeId, followed by the duplicate hosts.
   std::vector<std::unique_ptr<Host>> hosts_;
+  Host* polled_voter_ = nullptr;
+  bool is_announcing_ = false;
+  GlobalTime announcement_loss_end_;
   std::vector<Observer*> observers_;
   std::deque<Attempt> attempts_;  ///< Indexed by AttemptId.
   std::deque<SinkAttempt> sink_attempts_;

@@ -118,13 +118,16 @@ bool ConsensusChecker::is_linked_to_majority(
   return 2 * linked.size() > cluster_.get_voters().size();
 }
 
-/// A voter that had synced the entry before a fault destroyed its disk still counts.
+/// A voter that had synced the entry before a fault destroyed its disk, or its host was replaced,
+/// still counts.
 bool ConsensusChecker::is_synced_on_majority(
     const std::function<bool(const Log&)>& has_entry) const {
   const auto synced_count = std::ranges::count_if(cluster_.get_voters(), [&](NodeId voter) {
-    const auto& disk = cluster_.get_host(voter).get_disk();
-    return has_entry(disk.get_synced_log().log) ||
-           std::ranges::any_of(disk.get_destroyed_logs(), has_entry);
+    return std::ranges::any_of(cluster_.list_hosts(voter), [&](Host* host) {
+      const auto& disk = host->get_disk();
+      return has_entry(disk.get_synced_log().log) ||
+             std::ranges::any_of(disk.get_destroyed_logs(), has_entry);
+    });
   });
   return 2 * synced_count > std::ssize(cluster_.get_voters());
 }

@@ -18,7 +18,7 @@ void DurabilityChecker::observe_message(NodeId sender, NodeId /*destination*/,
 
 void DurabilityChecker::check_vote(NodeId voter, Term term, Incarnation candidate) {
   const auto& disk = cluster_.get_host(voter).get_disk();
-  const std::tuple key(voter, disk.get_destroyed_logs().size(), term);
+  const std::tuple key(&disk, disk.get_destroyed_logs().size(), term);
   if (votes_.try_emplace(key, candidate).first->second != candidate) {
     throw Violation("voter-{} voted twice in term {}", voter.value, term.value);
   }
@@ -55,19 +55,19 @@ void DurabilityChecker::check_append_reply(NodeId follower, const AppendReply& r
     throw Violation("voter-{} acknowledged an entry {} that the leader of term {} has not sent",
                     follower.value, index.value, reply.term.value);
   }
-  acknowledgements_[follower] = {log.get_position(index), disk.get_destroyed_logs().size()};
+  acknowledgements_[&disk] = {log.get_position(index), disk.get_destroyed_logs().size()};
 }
 
 void DurabilityChecker::check_standing(NodeId voter, Standing standing) {
   const auto& disk = cluster_.get_host(voter).get_disk();
-  const auto [position, replacement_count] = acknowledgements_[voter];
+  const auto [position, replacement_count] = acknowledgements_[&disk];
   if (standing != Standing::kAdmitted || disk.get_destroyed_logs().size() == replacement_count)
     return;
   if (disk.get_synced_log().log.get_last_position() < position) {
     throw Violation("voter-{} claims to be admitted, but has lost acknowledged entry {}",
                     voter.value, position.index.value);
   }
-  acknowledgements_.erase(voter);
+  acknowledgements_.erase(&disk);
 }
 
 }  // namespace cuelock::sim

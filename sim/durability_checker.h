@@ -30,12 +30,12 @@ class DurabilityChecker final : public Observer {
   void check_append_reply(NodeId follower, const AppendReply& reply);
 
   Cluster& cluster_;
-  /// By voter, number of times that its disk was replaced, and term.
-  std::map<std::tuple<NodeId, std::size_t, Term>, Incarnation> votes_;
+  /// By disk, number of times that its content was replaced, and term.
+  std::map<std::tuple<const SimulatedDisk*, std::size_t, Term>, Incarnation> votes_;
   /// By the leader's term, then by index: the term of each entry that it has named, or 0.
   std::map<Term, std::vector<Term>> entry_terms_;
-  /// The last one of each voter.
-  std::map<NodeId, Acknowledgement> acknowledgements_;
+  /// The last one of each voter's host.
+  std::map<const SimulatedDisk*, Acknowledgement> acknowledgements_;
 };
 
 }  // namespace cuelock::sim

@@ -57,6 +57,7 @@ class FaultInjector {
   void reboot_rig(NodeId node, Duration duration);
   void duplicate_player(NodeId node, Duration duration);
   void force_recovery(NodeId node, Duration duration);
+  void replace_host(NodeId node, Duration duration);  ///< In host_replacement.cpp.
 
   // Network faults.
   void isolate_node(NodeId node, Duration duration);
@@ -80,6 +81,8 @@ class FaultInjector {
   void remove_segment(NodeId node, Duration duration);
   /// Restarts `node` with `content` on its disk, if the fault model allows another loss.
   void replace_disk(NodeId node, MemorySegments content, Duration duration);
+  /// Records that `voter` loses its disk, unless that exceeds the fault model.
+  [[nodiscard]] bool reserve_disk_loss(NodeId voter, bool looks_valid);
   void forget_readmitted_voters();
 
   Cluster& cluster_;
@@ -93,6 +96,8 @@ class FaultInjector {
   /// Voters that lost synced data and have not been seen admitted since, and whether their disk
   /// may still look valid.
   std::map<NodeId, bool> damaged_voters_;
+  /// A replacement may commit long after it was proposed, and only then loses the disk.
+  std::map<NodeId, std::int64_t> proposed_generations_;
   /// A forced election tolerates no damaged disk, and its permission outlasts the command.
   GlobalTime forced_recovery_end_;
 };

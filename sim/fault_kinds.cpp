@@ -23,6 +23,7 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
       {"reboot_rig", kAnyNode, &FaultInjector::reboot_rig},
       {"duplicate_player", kPlayer, &FaultInjector::duplicate_player},
       {"force_recovery", kVoter, &FaultInjector::force_recovery},
+      {"replace_host", kAnyNode, &FaultInjector::replace_host},
       {"isolate_node", kAnyNode, &FaultInjector::isolate_node},
       {"partition_network", kAnyNode, &FaultInjector::partition_network},
       {"cut_random_links", kAnyNode, &FaultInjector::cut_random_links},
@@ -230,26 +231,30 @@ void FaultInjector::replace_disk(NodeId node, MemorySegments content, Duration d
   } else {
     reboot_host(node, duration);
   }
-  if (node != rig_.get_sink()) {
-    forget_readmitted_voters();
-    auto damaged = damaged_voters_;
-    damaged[node] = !content.files.empty();
-    const auto undetectable_count =
-        std::ranges::count_if(damaged, [](const auto& voter) { return voter.second; });
-    if (cluster_.get_time() < forced_recovery_end_ || damaged.size() > rig_.voter_count / 2 ||
-        undetectable_count > 1)
-      return;
-    damaged_voters_ = damaged;
-  }
+  if (node != rig_.get_sink() && !reserve_disk_loss(node, !content.files.empty())) return;
   cluster_.report_fault("replace_disk", fmt::format("{} segments={}", rig_.get_node_name(node),
                                                     content.files.size()));
   cluster_.get_host(node).get_disk().replace_content(std::move(content));
 }
 
+bool FaultInjector::reserve_disk_loss(NodeId voter, bool looks_valid) {
+  forget_readmitted_voters();
+  auto damaged = damaged_voters_;
+  damaged[voter] = looks_valid;
+  const auto undetectable_count =
+      std::ranges::count_if(damaged, [](const auto& entry) { return entry.second; });
+  if (cluster_.get_time() < forced_recovery_end_ || damaged.size() > rig_.voter_count / 2 ||
+      undetectable_count > 1)
+    return false;
+  damaged_voters_ = damaged;
+  return true;
+}
+
 void FaultInjector::forget_readmitted_voters() {
   std::erase_if(damaged_voters_, [&](const auto& voter) {
     const auto& host = cluster_.get_host(voter.first);
-    return host.is_running() && host.get_status().standing == Standing::kAdmitted;
+    return host.is_running() && host.get_generation() >= proposed_generations_[voter.first] &&
+           host.get_status().standing == Standing::kAdmitted;
   });
 }
 

@@ -44,9 +44,11 @@ Host::Host(Scheduler& scheduler, Random& random, const Rig& rig, NodeId id)
 void Host::start_process() {
   if (is_running()) return;
   const auto now = scheduler_.get_time();
-  const Incarnation incarnation(random_.draw_word() | 1U);
+  const auto incarnation = make_incarnation(get_generation(), random_.draw_word());
   process_ =
       std::make_unique<Process>(NodeContext{rig_, id_, incarnation, clock_.to_local_time(now)});
+  stored_hosts_.merge_assignment(assignment_);
+  process_->context.hosts = stored_hosts_;
   pause_end_ = now;
   has_power_ = true;
   discard_arrived_messages();
@@ -78,6 +80,7 @@ void Host::create_node() {
 
 void Host::kill_process() {
   if (!is_running()) return;
+  stored_hosts_ = get_hosts();
   process_.reset();
   poll_time_ = kNever;
   disk_.handle_process_exit();
@@ -92,6 +95,7 @@ void Host::pause_process(Duration duration) {
 void Host::cut_power() {
   kill_process();
   has_power_ = false;
+  forget_assignments();
   disk_.handle_power_loss();
   clock_.offset = random_.draw_duration(0s, kMaxClockOffset);
 }
@@ -133,6 +137,21 @@ void Host::enqueue_unreachable(NodeId node) {
   enqueue_input([=, this](LocalTime /*arrival*/) { process_->node->observe_unreachable(node); });
 }
 
+void Host::enqueue_proposal(const HostAssignment& assignment) {
+  enqueue_input(
+      [=, this](LocalTime /*arrival*/) { process_->voter->propose_assignment(assignment); });
+}
+
+void Host::enqueue_assignment(const HostAssignment& assignment) {
+  enqueue_input(
+      [=, this](LocalTime /*arrival*/) { process_->context.hosts.merge_assignment(assignment); });
+}
+
+void Host::become_spare(const HostAssignment& assignment) {
+  assignment_ = assignment;
+  disk_.replace_content({});
+}
+
 void Host::enqueue_input(Input input) {
   if (!is_running()) return;
   process_->inputs.emplace_back(scheduler_.get_time(), std::move(input));
@@ -162,6 +181,7 @@ void Host::deliver_inputs() {
     for (auto& socket : sockets) {
       const auto batch = socket.first(std::min(socket.size(), kReceiveBatchSize));
       for (const auto& [arrival, sender, incarnation, message, delivery] : batch) {
+        if (context.hosts.is_replaced(sender, incarnation)) continue;
         node->receive_message({sender, incarnation, clock_.to_local_time(arrival), delivery},
                               *message);
       }

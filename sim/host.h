@@ -60,6 +60,13 @@ class Host final : private TickRecorder {
   void enqueue_level(const Action& action);
   void enqueue_timecode(const TimecodeReading& reading);
   void enqueue_unreachable(NodeId node);
+  void enqueue_proposal(const HostAssignment& assignment);
+  /// An announcement of a committed assignment.
+  void enqueue_assignment(const HostAssignment& assignment);
+  /// Gives a new host an empty disk and its generation.
+  void become_spare(const HostAssignment& assignment);
+  /// Loses the stored copy of the HostTable, as a power loss also does.
+  void forget_assignments() { stored_hosts_ = {}; }
   /// Like `cuelock recover`. Requires a running voter.
   void force_recovery();
 
@@ -73,10 +80,17 @@ class Host final : private TickRecorder {
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
   [[nodiscard]] std::int64_t get_drift_ppm() const { return clock_.drift_ppm; }
   [[nodiscard]] bool has_power() const { return has_power_; }
+  [[nodiscard]] std::int64_t get_generation() const { return assignment_.generation; }
   /// These require a running process, and `get_status` a voter or the sink.
   [[nodiscard]] Incarnation get_incarnation() const { return process_->context.incarnation; }
   [[nodiscard]] ClusterStatus get_status() const;
   [[nodiscard]] bool has_failed() const;
+  [[nodiscard]] const HostTable& get_hosts() const { return process_->context.hosts; }
+  [[nodiscard]] bool is_replaced() const { return get_hosts().is_replaced(id_, get_incarnation()); }
+  /// Whether this process sends the messages for the node of `peer` to that host.
+  [[nodiscard]] bool has_route_to(const Host& peer) const {
+    return get_hosts().get_assignment(peer.id_).generation == peer.get_generation();
+  }
 
   [[nodiscard]] GlobalTime get_pause_end() const { return pause_end_; }
   /// Since when the process has run without a pause. In the future if it is stopped or paused.
@@ -122,6 +136,8 @@ class Host final : private TickRecorder {
   Random& random_;
   const Rig& rig_;
   NodeId id_;
+  HostAssignment assignment_;
+  HostTable stored_hosts_;
   GlobalTime poll_time_ = kNever;
   GlobalTime pause_end_;
   bool has_power_ = false;

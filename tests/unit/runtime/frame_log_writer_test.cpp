@@ -113,5 +113,26 @@ TEST(FrameLogWriter, AccountsForEveryTickOfABurstLargerThanTheQueue) {
   EXPECT_EQ(accounted_count, kTickCount);
 }
 
+TEST(FrameLogWriter, RotatesWithinItsBudgetAndKeepsTheLatestTicks) {
+  constexpr std::uint64_t kBudgetBytes = 20'000;
+  const TemporaryDirectory directory;
+  for (const int first_tick : {0, 400}) {
+    FrameLogWriter writer(directory.get_path(), kBudgetBytes);
+    for (int index = 0; index < 400; ++index) writer.record_tick(make_tick(first_tick + index));
+  }
+  std::uint64_t total_bytes = 0;
+  std::vector<RecordedTick> ticks;
+  for (const auto& path : list_frame_logs(directory.get_path())) {
+    total_bytes += file_size(path);
+    std::ranges::copy(read_ticks(path), std::back_inserter(ticks));
+  }
+  EXPECT_THAT(total_bytes,
+              testing::AllOf(testing::Le(kBudgetBytes), testing::Gt(kBudgetBytes * 3 / 4)));
+  int expected_tick = 800 - static_cast<int>(ticks.size());
+  for (const auto& tick : ticks) EXPECT_EQ(tick, RecordedTick{make_tick(expected_tick++)});
+  EXPECT_FALSE(exists(get_frame_log_path(directory.get_path(),
+                                         read_last_rotated_part(directory.get_path()).value())));
+}
+
 }  // namespace
 }  // namespace cuelock

@@ -41,7 +41,7 @@ class RecordedShow : public testing::Test {
     };
   }
 
-  void write_recording() {
+  void write_recording(std::uint64_t budget_bytes = UINT64_MAX) {
     const Log log = SampleShow::make_log(show.operations);
     for (const NodeId voter : config.rig.list_nodes(Role::kVoter)) {
       const std::string initial_bytes = make_initial_log_file();
@@ -53,7 +53,7 @@ class RecordedShow : public testing::Test {
     std::unique_ptr<FrameLogWriter> writer;
     for (const auto& [number, tick] : show.ticks) {
       if (show.sink_runs.contains(number)) {
-        writer = std::make_unique<FrameLogWriter>(get_sink_directory());
+        writer = std::make_unique<FrameLogWriter>(get_sink_directory(), budget_bytes);
       }
       writer->record_tick(tick);
     }
@@ -100,6 +100,23 @@ TEST_F(RecordedShow, VerifiesTwoSinkRunsWithTheDefaultFiles) {
   EXPECT_EQ(report->ticks.defects.blank, 1);
   EXPECT_EQ(report->history.attempt_count, 7);
   EXPECT_EQ(observed_count, 39);
+}
+
+TEST_F(RecordedShow, DistinguishesRotationFromAMissingPart) {
+  write_recording(2000);
+  const auto report = verify_recording(config).value();
+  EXPECT_TRUE(report.has_passed(true));
+  EXPECT_EQ(report.ticks.sink_run_count, 1);
+  EXPECT_LT(report.ticks.tick_count, std::ssize(show.ticks));
+  EXPECT_THAT(report.warnings, ElementsAre(HasSubstr("frame_log_budget_mb")));
+
+  for (const std::size_t index : {0, 2}) {
+    const auto path = list_frame_logs(get_sink_directory()).at(index);
+    std::filesystem::rename(path, config.directory / "part");
+    EXPECT_THAT(verify_recording(config).value().violations,
+                ElementsAre(Key(Check::kDamagedRecording)));
+    std::filesystem::rename(config.directory / "part", path);
+  }
 }
 
 TEST_F(RecordedShow, FailsForAClusterThatNeverRan) {

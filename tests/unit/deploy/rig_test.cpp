@@ -1,0 +1,139 @@
+#include <gmock/gmock.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "config/endpoints.h"
+#include "config/secrets.h"
+#include "deploy/generate_rig.h"
+#include "system/files.h"
+#include "system/temporary_directory.h"
+
+namespace cuelock {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr std::string_view kRig = R"(version = 1
+voters = ["a", "b", "c"]
+sink = "c"
+spares = ["s", "s"]
+groups = [{ name = "stage", surfaces = ["wall"] }]
+[settings]
+frame_rate = 50
+lead_frames = 4
+[hosts]
+a = { address = "192.0.2.1", rack = "left" }
+b = { address = "192.0.2.2", rack = "right" }
+c = { address = "192.0.2.3", rack = 3 }
+p = { address = "192.0.2.4", rack = "Right " }
+s = { address = "192.0.2.5", rack = "left" }
+[[surfaces]]
+name = "wall"
+players = ["a", "p"]
+optional = true
+)";
+
+class RigFile : public testing::Test {
+ protected:
+  Result<RigPlan> generate_edited(const std::string& original = "", const std::string& edited = "",
+                                  const fs::path& key_directory = {}) {
+    write_file(rig_path_, boost::replace_first_copy(std::string(kRig), original, edited));
+    return generate_rig(rig_path_, output_directory_, key_directory);
+  }
+  ClusterConfig load_host(const std::string& name) const {
+    return load_cluster_config(output_directory_ / name).value();
+  }
+
+  TemporaryDirectory directory_;
+  fs::path rig_path_ = directory_.get_path() / "rig.toml";
+  fs::path output_directory_ = directory_.get_path() / "hosts";
+};
+
+TEST_F(RigFile, GivesEachHostItsPortsAndOnlyItsSecrets) {
+  ASSERT_TRUE(generate_edited());
+  const auto voter = load_host("a");
+  EXPECT_EQ(voter.rig.lead_frames, 4);
+  EXPECT_TRUE(voter.rig.surfaces[0].optional);
+  EXPECT_EQ(find_endpoint(voter, "wall-a")->cluster_port, 7819);
+  EXPECT_EQ(find_endpoint(voter, "s_2")->http_port, 7821);
+  EXPECT_EQ(*read_file(voter.directory / "units"),
+            "cuelock@voter-0.service\ncuelock@wall-a.service\n");
+  EXPECT_FALSE(fs::exists(voter.directory / "data/voter-1"));
+  EXPECT_FALSE(fs::exists(output_directory_ / "p/operator.token"));
+  EXPECT_FALSE(fs::exists(output_directory_ / "operator/cluster.key"));
+  EXPECT_THAT(*read_file(output_directory_ / "operator/show.toml"), HasSubstr("stage"));
+  for (const auto* name : {"a", "p", "s", "operator"}) {
+    EXPECT_EQ(load_host(name).maintenance_key, voter.maintenance_key);
+    EXPECT_THAT(list_exposed_secrets(load_host(name)), ElementsAre());
+  }
+  fs::permissions(voter.directory / "cluster.key", fs::perms::group_read, fs::perm_options::add);
+  EXPECT_THAT(list_exposed_secrets(voter), ElementsAre(HasSubstr("cluster.key")));
+}
+
+TEST_F(RigFile, NamesTheLineOfEachErrorAndWritesNothing) {
+  const std::vector<std::array<std::string, 3>> cases{
+      {"version = 1", "version = 2", ":1: version is 2"},
+      {"rack = 3", "rack = 'LEFT'", ":2: voters is unsafe: rack \"left\" holds a majority"},
+      {R"(["a", "p"])", R"(["b", "p"])", ":17: surfaces[0].players is unsafe"},
+      {R"(["a", "p"])", R"(["p"])", ":17: surfaces[0].players has 1 hosts"},
+      {R"(, "c"])", "]", ":2: voters has 2 hosts"},
+      {R"(sink = "c")", R"(sink = "x")", ":3: sink has \"x\", which is not in the table hosts"},
+      {R"(["s", "s"])", "[]", ":14: hosts.s runs nothing"},
+      {R"(["wall"])", R"(["floor"])", ":5: groups[0].surfaces is invalid"},
+      {"192.0.2.2", "192.0.2.1", ":11: hosts.b.address is a duplicate"},
+      {"192.0.2.2", "0.0.0.0", ":11: hosts.b.address is \"0.0.0.0\""},
+      {"\ns = {", "\n'../s' = {", ":14: hosts.../s is"},
+      {"lead_frames = 4", "lead_frames = 0", ":8: lead_frames is 0"},
+      {"lead_frames = 4", "profile = 'player'", ":8: settings.profile is not a setting"},
+      {"optional", "optinal", ":18: surfaces[0].optinal is not a known key"},
+      {"sink =", "accepted_risks = 'all'\nsink =", ":3: accepted_risks has \"all\""}};
+  for (const auto& [original, edited, expected] : cases) {
+    const auto plan = generate_edited(original, edited);
+    ASSERT_FALSE(plan) << edited;
+    EXPECT_THAT(plan.error().message, HasSubstr("rig.toml" + expected));
+    EXPECT_FALSE(fs::exists(output_directory_));
+  }
+}
+
+TEST_F(RigFile, AcceptsADeclaredRisk) {
+  const auto plan =
+      generate_edited(R"("b", "c"])", "'b', 'a']\naccepted_risks = ['voters_share_rack']");
+  EXPECT_THAT(plan.value().risks, ElementsAre("rack \"left\" holds a majority of the voters"));
+}
+
+TEST_F(RigFile, UpdateKeepsTheIdentityAndHasNoCueLog) {
+  ASSERT_TRUE(generate_edited());
+  const auto original = load_host("a");
+  EXPECT_THAT(generate_edited().error().message, HasSubstr("is not an empty directory"));
+  output_directory_ += "-2";
+  EXPECT_THAT(generate_edited("= 50", "= 60", original.directory).error().message,
+              HasSubstr("changes the frame rate"));
+  ASSERT_TRUE(generate_edited("192.0.2.1", "192.0.2.9", original.directory));
+  const auto updated = load_host("a");
+  EXPECT_EQ(updated.nodes[0].host, "192.0.2.9");
+  EXPECT_EQ(updated.cluster_id, original.cluster_id);
+  EXPECT_EQ(updated.cluster_key, original.cluster_key);
+  EXPECT_TRUE(fs::is_empty(updated.directory / "data"));
+}
+
+TEST_F(RigFile, MovedVoterNeverReusesADiskOrAMarker) {
+  ASSERT_TRUE(generate_edited());
+  std::vector<NodeConfig> history{load_host("a").nodes[0]};
+  for (const auto* spare : {"s", "", "s"}) {
+    HostTable hosts;
+    hosts.merge_assignment({NodeId(0), std::ssize(history), spare});
+    update_replacements_file(load_host("a"), hosts);
+    const NodeConfig moved = load_host("a").nodes[0];
+    EXPECT_EQ(moved.host, *spare == 's' ? "192.0.2.5" : "192.0.2.1");
+    for (const NodeConfig& earlier : history) {
+      EXPECT_NE(moved.data_directory, earlier.data_directory);
+      EXPECT_NE(moved.marker_path, earlier.marker_path);
+    }
+    history.push_back(moved);
+  }
+}
+
+}  // namespace
+}  // namespace cuelock

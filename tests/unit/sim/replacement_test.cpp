@@ -1,0 +1,93 @@
+#include "sim/scenario.h"
+
+namespace cuelock::sim {
+namespace {
+
+class Replacement : public Scenario {
+ protected:
+  /// Returns the old host as soon as the spare has started.
+  Host& replace_host(NodeId node) {
+    Host& old_host = cluster_->get_host(node);
+    cluster_->propose_replacement(node);
+    advance_until([&] { return &cluster_->get_host(node) != &old_host; }, 1s);
+    return old_host;
+  }
+};
+
+TEST_F(Replacement, OnAirPlayerMovesWithoutBlankTick) {
+  start_cluster();
+  const auto player = get_on_air_player(kSurface0);
+  const Host& old_host = replace_host(player);
+  advance_time(1s);
+  EXPECT_FALSE(old_host.is_running());
+  EXPECT_EQ(get_surface_status(kSurface0).standby, player);
+
+  kill_nodes({cluster_->get_rig().get_partner(player)});
+  EXPECT_THAT(send_request(make_cue()), is_acknowledged());
+  advance_time(100ms);
+  EXPECT_EQ(blank_count_, 0);
+}
+
+TEST_F(Replacement, LeaderReplacesItselfAndItsSpareCounts) {
+  start_cluster(make_rig(3, 2));
+  const auto voter = get_leader();
+  const auto others = list_followers();
+  replace_host(voter);
+  advance_time(1s);
+  kill_nodes({others[0]});
+  advance_time(500ms);
+  EXPECT_THAT(send_request(make_cue(), voter), is_acknowledged());
+}
+
+// The old host and a voter that missed the replacement are a majority of the names, and so are the
+// old host and a restarted voter that knows no commit index.
+TEST_F(Replacement, OldVoterWithValidMarkerNeverCounts) {
+  start_cluster();
+  const auto leader = get_leader();
+  const auto followers = list_followers();
+  kill_nodes({followers[0], followers[1]});
+  cluster_->drop_announcements(5s);
+  Host& old_host = replace_host(followers[0]);
+  advance_until([&] { return get_status(followers[0]).standing == Standing::kAdmitted; }, 1s);
+
+  const auto term = get_status(leader).term;
+  kill_nodes(voters_);
+  advance_time(10ms);
+  cluster_->get_host(leader).forget_assignments();
+  start_nodes({leader, followers[1]});
+  old_host.start_process();
+  advance_time(3s);
+  ASSERT_EQ(old_host.get_status().standing, Standing::kAdmitted);
+  EXPECT_EQ(get_status(leader).term, term) << "a pre-vote counted the old host";
+  EXPECT_FALSE(cluster_->find_leader());
+}
+
+TEST_F(Replacement, IsRefusedIfTheOtherVotersAreNoMajority) {
+  start_cluster(make_rig(3, 2));
+  const auto followers = list_followers();
+  kill_nodes({followers[0]});
+  advance_time(100ms);
+  cluster_->propose_replacement(followers[1]);
+  advance_time(500ms);
+  EXPECT_EQ(cluster_->get_host(followers[1]).get_generation(), 0);
+  EXPECT_THAT(send_request(make_cue()), is_acknowledged());
+}
+
+TEST_F(Replacement, RestartedAndCutOffPlayersFindTheNewSink) {
+  start_cluster();
+  EXPECT_THAT(send_request(make_cue()), is_acknowledged());
+  const auto players = list_players(kSurface0);
+  cut_power({sink_, players[0]});
+  isolate_nodes({players[1]}, 1s);
+  Host& old_host = replace_host(sink_);
+  advance_time(1s);
+  start_nodes({players[0]});
+  old_host.start_process();
+  advance_time(2s);
+  EXPECT_FALSE(old_host.is_running());
+  EXPECT_TRUE(get_status(sink_).redundant);
+  EXPECT_EQ(presented_record_.cue_sequence, 1);
+}
+
+}  // namespace
+}  // namespace cuelock::sim
