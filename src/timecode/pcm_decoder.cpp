@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cmath>
+#include <ranges>
 
 namespace cuelock {
 namespace {
@@ -14,8 +15,7 @@ constexpr std::size_t kExtensibleFormatBytes = 26;
 
 std::uint32_t load_little_endian(std::string_view bytes) {
   std::uint32_t value = 0;
-  for (auto byte = bytes.rbegin(); byte != bytes.rend(); ++byte)
-    value = (value << 8U) | static_cast<std::uint8_t>(*byte);
+  for (const std::uint8_t byte : std::views::reverse(bytes)) value = (value << 8U) | byte;
   return value;
 }
 
