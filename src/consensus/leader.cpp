@@ -11,8 +11,10 @@ constexpr Duration kHealthTimeout = 50ms;
 constexpr Duration kQuorumTimeout = 150ms;
 /// Every later datagram of a train with a gap is rejected too; one rewind answers them all.
 constexpr Duration kMinRewindInterval = 1ms;
-constexpr std::int64_t kMaxInFlightEntryCount = 1024;
-constexpr std::int64_t kMaxHealthyLag = 4 * kMaxInFlightEntryCount;
+constexpr std::int64_t kMaxInFlightEntryCount = 2048;
+/// A follower empties its socket faster than the leader fills it.
+constexpr int kMaxTrainsPerPoll = 4;
+constexpr std::int64_t kMaxHealthyLag = 2 * kMaxInFlightEntryCount;
 constexpr Duration kSlowSyncDuration = 50ms;
 constexpr int kHandoverSpeedRatio = 4;
 
@@ -111,7 +113,13 @@ void Leader::send_requests(LogIndex commit_index, const LeaderNotice& notice) {
   for (const auto& [range, voters] : groups) {
     const auto [after, last, readmit_index] = range;
     // A heartbeat attaches at `sent_index`, so a follower that lost a datagram rejects it.
-    for (auto& slice : log.copy_train(after, last)) {
+    auto slices = log.copy_train(after, last);
+    for (int count = 1; count < kMaxTrainsPerPoll && slices.back().get_last_index() < last;
+         ++count) {
+      std::ranges::move(log.copy_train(slices.back().get_last_index(), last),
+                        std::back_inserter(slices));
+    }
+    for (auto& slice : slices) {
       for (const auto voter : voters) pipelines_[voter.value].sent_index = slice.get_last_index();
       context_.multicast_message(
           voters, AppendRequest{store_.get_term(), std::move(slice), commit_index, readmit_index,

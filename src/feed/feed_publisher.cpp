@@ -4,17 +4,19 @@ namespace cuelock {
 namespace {
 
 /// Lets subscribers empty their socket buffers between the trains of a large batch.
-constexpr Duration kTrainInterval = 500us;
+constexpr Duration kTrainInterval = 100us;
+/// With this many, the followers feed every player, and the leader stays free for its next batch.
+constexpr std::size_t kMinVotersWithoutLeader = 4;
 constexpr std::int64_t kMaxUntimedBacklog = 256;
 
 }  // namespace
 
 LogIndex send_entries(NodeContext& context, NodeId destination, const Log& log, LogIndex after,
-                      LogPosition target, LogPosition release) {
+                      LogPosition target, LogPosition release, bool sends_rest) {
   auto train = log.copy_train(after, target.index);
   const auto last_index = train.back().get_last_index();
   for (auto& slice : train) {
-    const bool continued = &slice != &train.back();
+    const bool continued = &slice != &train.back() || (sends_rest && last_index < target.index);
     context.send_message(destination, FeedUpdate{std::move(slice), target, release, continued});
   }
   return last_index;
@@ -23,15 +25,10 @@ LogIndex send_entries(NodeContext& context, NodeId destination, const Log& log, 
 void send_projection(NodeContext& context, NodeId destination, const LogProjector& projector,
                      LogPosition target, LogPosition release, Delivery delivery) {
   const auto player = destination == context.rig.get_sink() ? context.id : destination;
-  auto train = projector.make_train(context.rig.get_surface(player));
-  for (auto& slice : train) {
-    const bool continued = &slice != &train.back();
-    context.send_message(
-        destination,
-        FeedUpdate{
-            {slice.previous}, target, release, continued, SharedBytes(std::move(slice.bytes))},
-        delivery);
-  }
+  const SharedBytes projection(projector.project_entries(context.rig.get_surface(player)));
+  context.send_message(destination,
+                       FeedUpdate{{projector.get_previous()}, target, release, false, projection},
+                       delivery);
 }
 
 FeedPublisher::FeedPublisher(NodeContext& context, const Log& log,
@@ -42,34 +39,29 @@ FeedPublisher::FeedPublisher(NodeContext& context, const Log& log,
       sink_position_(log.get_last_position()),
       player_position_(sink_position_) {}
 
-void FeedPublisher::publish_entries(VoterSet healthy_voters, bool is_leader, LogIndex commit_index,
-                                    LogPosition release) {
+void FeedPublisher::publish_entries(VoterSet healthy_voters, std::optional<NodeId> leader,
+                                    LogIndex commit_index, LogPosition release) {
   for (auto* position : {&sink_position_, &player_position_}) {
     if (!log_.contains(*position))
       *position = log_.get_position(log_.contains(release) ? release.index : commit_index);
   }
-  const bool healthy = healthy_voters[context_.id.value];
   if (const auto target = find_target(sink_position_, true)) {
     const auto after = std::exchange(sink_position_, *target).index;
-    if (healthy && is_leader)
+    if (leader == context_.id)
       sink_position_ = log_.get_position(
-          send_entries(context_, context_.rig.get_sink(), log_, after, *target, release));
+          send_entries(context_, context_.rig.get_sink(), log_, after, *target, release, true));
     if (sink_position_ != target) context_.wake_at(context_.now + kTrainInterval);
-    // Everything else waits for the leader's entries, so they leave before it projects them.
-    if (is_leader && !std::exchange(players_postponed_, true)) {
-      context_.wake_at(context_.now);
-      return;
-    }
   }
-  players_postponed_ = false;
 
+  if (leader && healthy_voters.count() >= kMinVotersWithoutLeader)
+    healthy_voters.reset(leader->value);
   const auto target = find_target(player_position_, false);
   if (!target) return;
   const auto after = std::exchange(player_position_, *target).index;
-  if (!healthy) return;
-  const LogProjector projector(log_, after, target->index);
+  if (!healthy_voters[context_.id.value]) return;
+  const LogProjector projector(context_.rig, log_, after, target->index);
   // The rest follows by itself. Announcing it would make every player fetch it.
-  player_position_ = log_.get_position(projector.get_last_index());
+  player_position_ = projector.get_last();
   for (const auto delivery : {Delivery::kUrgent, Delivery::kDeferred}) {
     for (const auto player : list_players(healthy_voters, delivery == Delivery::kUrgent)) {
       send_projection(context_, player, projector, player_position_, release, delivery);

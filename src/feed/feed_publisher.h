@@ -5,10 +5,11 @@
 
 namespace cuelock {
 
-/// Sends one train of the entries in (`after`, `target`], and returns the index of the last.
+/// Sends one train of the entries in (`after`, `target`], and returns the index of the last. With
+/// `sends_rest`, the receiver does not fetch the others.
 LogIndex send_entries(NodeContext& context, NodeId destination, const Log& log, LogIndex after,
-                      LogPosition target, LogPosition release);
-/// Sends one train to a player, or from a player to the sink.
+                      LogPosition target, LogPosition release, bool sends_rest = false);
+/// Sends one message to a player, or from a player to the sink.
 void send_projection(NodeContext& context, NodeId destination, const LogProjector& projector,
                      LogPosition target, LogPosition release,
                      Delivery delivery = Delivery::kUrgent);
@@ -20,7 +21,7 @@ class FeedPublisher {
   FeedPublisher(NodeContext& context, const Log& log, const std::vector<SurfaceStatus>& surfaces);
 
   /// The players are divided among `healthy_voters`. The leader also pushes to the sink.
-  void publish_entries(VoterSet healthy_voters, bool is_leader, LogIndex commit_index,
+  void publish_entries(VoterSet healthy_voters, std::optional<NodeId> leader, LogIndex commit_index,
                        LogPosition release);
 
  private:
@@ -35,7 +36,6 @@ class FeedPublisher {
   /// How far the entries have been published.
   LogPosition sink_position_;
   LogPosition player_position_;
-  bool players_postponed_ = false;
 };
 
 }  // namespace cuelock

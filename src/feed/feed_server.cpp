@@ -7,6 +7,7 @@ namespace {
 
 /// 10,000 messages per second, or about 14 MB/s, with a burst of 100.
 constexpr Duration kMessageInterval = 100us;
+constexpr Duration kEntryInterval = 2us;
 constexpr Duration kBurstDuration = 10ms;
 
 std::int64_t count_extra_datagrams(const Snapshot& snapshot) {
@@ -41,11 +42,20 @@ void FeedServer::serve_fetch(NodeId requester, const FetchRequest& request, LogP
   if (after < std::max(log_.get_base().index, partial_index)) return;
   if (context_.rig.get_role(context_.id) == Role::kPlayer ||
       context_.rig.get_role(requester) == Role::kPlayer) {
-    send_projection(context_, requester, LogProjector(log_, after, target.index), target, release);
+    const auto& projector = get_projector(after);
+    send_projection(context_, requester, projector, target, release);
+    reserved_until += kEntryInterval * (projector.get_last().index - after);
   } else {
     send_entries(context_, requester, log_, after, target, release);
   }
   reserved_until += kMessageInterval * (std::ssize(context_.outbox) - previous_count);
+}
+
+const LogProjector& FeedServer::get_projector(LogIndex after) {
+  if (projector_ && projector_->get_previous() == log_.get_position(after) &&
+      projector_->get_last().index > after && log_.can_attach(projector_->get_last()))
+    return *projector_;
+  return projector_.emplace(context_.rig, log_, after, log_.get_last_index());
 }
 
 LogIndex FeedServer::send_snapshot(NodeId requester, LogIndex after) {

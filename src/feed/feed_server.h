@@ -3,6 +3,7 @@
 #include <map>
 
 #include "timeline/snapshot_builder.h"
+#include "wire/projection.h"
 
 namespace cuelock {
 
@@ -21,9 +22,13 @@ class FeedServer {
   /// Sends a snapshot where one is useful, and returns the index after which the entries follow.
   LogIndex send_snapshot(NodeId requester, LogIndex after);
 
+  /// Players that have missed a push all ask for the same range, so the last one is kept.
+  const LogProjector& get_projector(LogIndex after);
+
   NodeContext& context_;
   const Log& log_;
   const SnapshotBuilder& snapshots_;
+  std::optional<LogProjector> projector_;
   /// For each requester, the time until which its replies so far use up the permitted rate.
   std::map<NodeId, LocalTime> reserved_until_;
 };

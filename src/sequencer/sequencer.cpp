@@ -9,7 +9,7 @@ constexpr Duration kSinkTimeout = 250ms;
 constexpr Duration kReportDelay = 1ms;
 constexpr std::size_t kMaxUndecidedCount = 8192;
 /// The leader sends its entries and heartbeats before it stamps more.
-constexpr std::size_t kMaxBatchCount = 1000;
+constexpr std::size_t kMaxBatchCount = 2000;
 /// A batch of any size costs two syncs and up to two wake-ups per surface. The gap between batches
 /// therefore grows, from a sixth of this interval after a quiet period to all of it.
 constexpr Duration kSustainedBatchInterval = 4ms;

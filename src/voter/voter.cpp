@@ -124,7 +124,7 @@ void Voter::poll() {
     process_requests();
   }
   raft_.flush({release_, sequencer_ && sequencer_->is_accepting(), clock_.get_bound()});
-  publisher_.publish_entries(raft_.get_healthy_voters(), raft_.is_leader(),
+  publisher_.publish_entries(raft_.get_healthy_voters(), raft_.get_leader(),
                              raft_.get_commit_index(), release_);
 }
 

@@ -12,9 +12,10 @@ namespace {
 /// and frame of the following entries. The others are an entry, followed by that many bytes.
 enum ItemType : std::uint8_t { kTerm, kFrame, kCue, kUntimedEntry, kTimedEntry, kItemTypeCount };
 
-constexpr std::size_t kMaxEntryOverheadBytes = 24;
+/// A message is lost with any of its datagrams. Few surfaces come near this bound.
+constexpr std::size_t kMaxProjectionBytes = 16 * kDatagramPayloadBudget;
 /// Bounds the time for which a node projects before it reads its sockets again.
-constexpr std::int64_t kMaxEntryCount = 1024;
+constexpr std::int64_t kMaxEntryCount = 2048;
 
 void append_varint(std::string& output, std::uint64_t value) {
   protozero::add_varint_to_buffer(&output, value);
@@ -29,6 +30,11 @@ std::int64_t take_varint(std::string_view& input) {
 
 void append_item(std::string& output, ItemType type, std::uint64_t value) {
   append_varint(output, (value * kItemTypeCount) + type);
+}
+
+void append_entry(std::string& output, ItemType type, std::string_view payload) {
+  append_item(output, type, payload.size());
+  output += payload;
 }
 
 /// One byte for the type, the layer and the loop flag, then only the fields that the type uses.
@@ -67,73 +73,81 @@ std::string project_actions(std::span<const Action> actions, SurfaceId surface) 
   return payload;
 }
 
-LogProjector::LogProjector(const Log& log, LogIndex after, LogIndex last)
-    : log_(log), after_(after) {
+LogProjector::LogProjector(const Rig& rig, const Log& log, LogIndex after, LogIndex last)
+    : all_surfaces_(rig.get_all_surfaces()), previous_(log.get_position(after)), last_(previous_) {
   last = std::min(last, after + kMaxEntryCount);
-  entries_.reserve(last - after);
+  partial_cues_.reserve(last - after);
+  partial_surfaces_.reserve(last - after);
   actions_.reserve(2 * (last - after));
-  for (std::size_t byte_count = 0;
-       get_last_index() < last && byte_count < kMaxTrainLength * kDatagramPayloadBudget;) {
-    byte_count += add_entry(log.get_entry(get_last_index() + 1));
+  while (last_.index < last && common_.size() + partial_byte_count_ < kMaxProjectionBytes) {
+    const auto& entry = log.get_entry(++last_.index);
+    if (std::exchange(last_.term, entry.term) != entry.term || common_.empty())
+      append_item(common_, kTerm, entry.term.value);
+    add_entry(entry);
   }
 }
 
-std::size_t LogProjector::add_entry(const LogEntry& entry) {
-  auto& added = entries_.emplace_back(
-      Entry{entry.term, entry.timed, entry.cue_frame, actions_.size(), entry.payload.get_view()});
-  auto byte_count = kMaxEntryOverheadBytes;
-  if (entry.is_projected_cue()) return byte_count + added.payload.size();
-
+void LogProjector::add_entry(const LogEntry& entry) {
+  if (entry.is_projected_cue()) {
+    select_frame(entry.cue_frame);
+    append_entry(common_, kCue, entry.payload.get_view());
+    return;
+  }
   const auto operation = decode_entry(entry);
   const auto* stamped = std::get_if<StampedRequest>(&operation);
   if (const auto* cue = stamped != nullptr ? stamped->get_plain_cue() : nullptr) {
-    for (const auto& action : cue->actions) {
-      append_action(actions_.emplace_back(PackedAction{action.surfaces}).bytes, action);
-      byte_count += actions_.back().bytes.size();
-    }
-    added = {entry.term, true, stamped->assigned_frame, actions_.size()};
-  } else if (!entry.timed && !std::holds_alternative<Outcome>(operation)) {
-    added.payload = {};
+    select_frame(stamped->assigned_frame);
+    add_cue(cue->actions);
+  } else {
+    const bool is_needed = entry.timed || std::holds_alternative<Outcome>(operation);
+    append_entry(common_, entry.timed ? kTimedEntry : kUntimedEntry,
+                 is_needed ? entry.payload.get_view() : "");
   }
-  return byte_count + added.payload.size();
 }
 
-std::vector<ProjectedSlice> LogProjector::make_train(SurfaceId surface) const {
-  std::vector<ProjectedSlice> train{{log_.get_position(after_)}};
-  train.back().bytes.reserve(
-      std::min(kDatagramPayloadBudget, entries_.size() * kMaxEntryOverheadBytes));
-  Term term;
-  ShowFrame frame;
-  std::string own_actions;
-  std::size_t action_index = 0;
-  auto previous_index = after_;
-  for (const auto& entry : entries_) {
-    own_actions.clear();
-    for (; action_index < entry.action_end; ++action_index) {
-      if (actions_[action_index].surfaces.contains(surface))
-        own_actions += actions_[action_index].bytes;
-    }
-    const auto payload = own_actions.empty() ? entry.payload : own_actions;
-    if (const auto size = train.back().bytes.size();
-        size > 0 && size + payload.size() + kMaxEntryOverheadBytes > kDatagramPayloadBudget) {
-      train.push_back({log_.get_position(previous_index)});
-      term = {};
-      frame = {};
-    }
-    ++previous_index;
-
-    auto& output = train.back().bytes;
-    if (std::exchange(term, entry.term) != entry.term) append_item(output, kTerm, term.value);
-    if (entry.cue_frame == ShowFrame()) {
-      append_item(output, entry.timed ? kTimedEntry : kUntimedEntry, payload.size());
+void LogProjector::add_cue(const std::vector<Action>& actions) {
+  std::string shared_actions;
+  SurfaceSet surfaces;
+  for (const auto& action : actions) {
+    auto& packed = actions_.emplace_back(PackedAction{action.surfaces}).bytes;
+    append_action(packed, action);
+    if (action.surfaces == all_surfaces_) {
+      shared_actions += packed;
     } else {
-      if (std::exchange(frame, entry.cue_frame) != entry.cue_frame)
-        append_item(output, kFrame, frame.value);
-      append_item(output, kCue, payload.size());
+      surfaces = surfaces | action.surfaces;
+      partial_byte_count_ += packed.size();
     }
-    if (!payload.empty()) output += payload;
   }
-  return train;
+  const auto begin_offset = common_.size();
+  append_entry(common_, kCue, shared_actions);
+  if (surfaces.empty()) return;
+  partial_cues_.push_back(
+      {begin_offset, common_.size(), actions_.size() - actions.size(), actions.size()});
+  partial_surfaces_.push_back(surfaces);
+}
+
+void LogProjector::select_frame(ShowFrame frame) {
+  if (std::exchange(frame_, frame) != frame) append_item(common_, kFrame, frame.value);
+}
+
+std::string LogProjector::project_entries(SurfaceId surface) const {
+  std::string output;
+  output.reserve(2 * common_.size());
+  std::string own_actions;
+  std::size_t offset = 0;
+  for (std::size_t index = 0; index < partial_cues_.size(); ++index) {
+    if (!partial_surfaces_[index].contains(surface)) continue;
+    const auto& cue = partial_cues_[index];
+    own_actions.clear();
+    for (const auto& action : std::span(actions_).subspan(cue.first_action, cue.action_count)) {
+      if (action.surfaces.contains(surface)) own_actions += action.bytes;
+    }
+    output.append(common_, offset, cue.begin_offset - offset);
+    append_entry(output, kCue, own_actions);
+    offset = cue.end_offset;
+  }
+  output.append(common_, offset);
+  return output;
 }
 
 std::vector<LogEntry> expand_projection(const SharedBytes& bytes) {

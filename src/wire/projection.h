@@ -10,48 +10,47 @@
 
 namespace cuelock {
 
-struct ProjectedSlice {
-  LogPosition previous;
-  std::string bytes;
-};
-
-/// Decodes a range of the log once, and projects it for any number of surfaces.
+/// Decodes a range of the log once, and projects it for any number of surfaces. A projection is a
+/// copy of what all surfaces share, with the cues replaced that have more actions for this one.
 class LogProjector {
  public:
-  /// Takes as many of the entries in (`after`, `last`] as are sure to fit one train. Entries that
-  /// are already projected are passed on unchanged. `log` must not change while this object is
-  /// used.
-  LogProjector(const Log& log, LogIndex after, LogIndex last);
+  /// Takes as many of the entries in (`after`, `last`] as fit one message. Entries that are already
+  /// projected are passed on unchanged.
+  LogProjector(const Rig& rig, const Log& log, LogIndex after, LogIndex last);
 
-  [[nodiscard]] LogIndex get_last_index() const { return after_ + std::ssize(entries_); }
-  /// Slices that each fit one datagram or hold one entry. An empty range gives one empty slice.
-  [[nodiscard]] std::vector<ProjectedSlice> make_train(SurfaceId surface) const;
+  [[nodiscard]] LogPosition get_previous() const { return previous_; }
+  [[nodiscard]] LogPosition get_last() const { return last_; }
+  [[nodiscard]] std::string project_entries(SurfaceId surface) const;
 
  private:
   struct PackedAction {
     SurfaceSet surfaces;
     std::string bytes;
   };
-  struct Entry {
-    Term term;
-    bool timed = false;
-    /// Set for a plain cue, whose actions end at `action_end` in `actions_`.
-    ShowFrame cue_frame;
-    std::size_t action_end = 0;
-    /// Sent to every surface.
-    std::string_view payload;
+  /// A cue with an action on only some surfaces: its range in `common_`, and that in `actions_`.
+  struct PartialCue {
+    std::size_t begin_offset = 0;
+    std::size_t end_offset = 0;
+    std::size_t first_action = 0;
+    std::size_t action_count = 0;
   };
 
-  /// Returns an upper bound on the entry's projected size.
-  std::size_t add_entry(const LogEntry& entry);
+  void add_entry(const LogEntry& entry);
+  void add_cue(const std::vector<Action>& actions);
+  void select_frame(ShowFrame frame);
 
-  const Log& log_;
-  LogIndex after_;
-  std::vector<Entry> entries_;
+  SurfaceSet all_surfaces_;
+  LogPosition previous_;
+  LogPosition last_;
+  ShowFrame frame_;
+  std::string common_;
+  std::vector<PartialCue> partial_cues_;
+  std::vector<SurfaceSet> partial_surfaces_;  ///< Parallel to `partial_cues_`.
   std::vector<PackedAction> actions_;
+  std::size_t partial_byte_count_ = 0;
 };
 
-/// The entries of ProjectedSlice::bytes.
+/// The entries of a projection.
 [[nodiscard]] std::vector<LogEntry> expand_projection(const SharedBytes& bytes);
 
 /// The payload of a projected cue.

@@ -8,8 +8,14 @@
 
 namespace cuelock::wire {
 
-CUELOCK_SCHEMA(Action, type, surfaces, layer, asset, loop, position_frames, opacity,
-               duration_frames)
+/// Field 2 is `surfaces` as a bitmap. In a large rig, field 9 replaces it where it is shorter: the
+/// first surface of each run and the one after its last.
+template <>
+struct Schema<Action> {
+  static void visit_fields(const Action& model, FieldWriter& visitor);
+  static void visit_fields(Action& model, FieldReader& visitor);
+};
+
 CUELOCK_SCHEMA(Cue, actions)
 CUELOCK_SCHEMA(Cancel, target_request_id)
 CUELOCK_SCHEMA(ServiceChange, surface, in_service)

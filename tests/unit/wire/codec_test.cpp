@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
 
 #include "support/core_fixtures.h"
 #include "wire/message_codec.h"
@@ -32,6 +33,23 @@ TEST(OperationCodec, PreservesEveryField) {
   for (const auto& operation : operations) {
     EXPECT_EQ(decode_entry(encode_entry(Term(1), operation)), operation) << operation.index();
   }
+}
+
+RC_GTEST_PROP(OperationCodec, PreservesRunsOfSurfaces,
+              (const std::vector<std::pair<std::uint16_t, std::uint8_t>>& runs)) {
+  Action action;
+  for (const auto& [first, length] : runs) {
+    for (std::size_t offset = 0; offset < length % 24U; ++offset)
+      action.surfaces.insert(SurfaceId((first + offset) % kMaxSurfaceCount));
+  }
+  const Request request{.command = Cue{{action}}};
+  RC_ASSERT(EncodedRequest(request).to_request() == request);
+}
+
+TEST(OperationCodec, AllSurfacesOfALargeRigTakeFewBytes) {
+  const Request request{.command = Cue{{{.surfaces = SurfaceSet::make_prefix(kMaxSurfaceCount)}}}};
+  EXPECT_EQ(EncodedRequest(request).bytes.size(), 11);
+  EXPECT_EQ(EncodedRequest(request).to_request(), request);
 }
 
 TEST(OperationCodec, StoredEncodingIsStable) {

@@ -16,7 +16,7 @@ Action draw_action() {
   const auto type = static_cast<ActionType>(*rc::gen::inRange(0, 7));
   const auto number = *rc::gen::inRange<std::int64_t>(0, kMaxFrameCount);
   return {.type = type,
-          .surfaces = {SurfaceId(*rc::gen::inRange(0, 2))},
+          .surfaces = {SurfaceId(*rc::gen::inRange(0, 2)), SurfaceId(*rc::gen::inRange(0, 2))},
           .layer = *rc::gen::inRange<std::size_t>(0, kLayerCount),
           .asset = AssetId(type == kPlay ? number % 1000 : 0),
           .loop = type == kPlay && number % 2 == 0,
@@ -28,19 +28,16 @@ Action draw_action() {
 Log project_log(const Log& log) {
   Log projected;
   while (projected.get_last_index() < log.get_last_index()) {
-    const LogProjector projector(log, projected.get_last_index(), log.get_last_index());
-    for (const auto& [previous, bytes] : projector.make_train(kSurface)) {
-      const LogSlice slice{previous, expand_projection(SharedBytes(bytes))};
-      EXPECT_TRUE(bytes.size() <= kDatagramPayloadBudget || slice.entries.size() == 1);
-      projected.merge_slice(slice);
-    }
+    const LogProjector projector(make_rig(), log, projected.get_last_index(), log.get_last_index());
+    projected.merge_slice({projector.get_previous(),
+                           expand_projection(SharedBytes(projector.project_entries(kSurface)))});
   }
   return projected;
 }
 
 RC_GTEST_PROP(Projection, KeepsEachCuesFrameAndOwnActionsThroughAPartner, ()) {
   Log log;
-  std::vector<std::vector<Action>> expected(*rc::gen::inRange(1, 1500));
+  std::vector<std::vector<Action>> expected(*rc::gen::inRange(1, 3000));
   for (auto& own_actions : expected) {
     const Cue cue{{draw_action(), draw_action()}};
     for (auto action : cue.actions) {
