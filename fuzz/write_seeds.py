@@ -24,6 +24,31 @@ REQUESTS = [
     {"target_request_id": "a", "console": "foh", "delay_frames": 9},
     {"surface": "left", "in_service": False},
 ]
+CUE_SHEETS = [
+    b"Cue;List;Label;TC;Pre (ms);Follow;Post;Action;Surfaces;Layer;Asset;Loop;In;Level %;Fade\n"
+    b'1,5;a;"b";01:00:00:00;20;continue;1:30;play;ALL;1;asset-0.mov;x;2f\n'
+    b";;;;;;;fade;surface-0..surface-1;;;;;50;2\n",
+    b"#,Name,Start\nM1,Hit,1:24.400\nR1,End,00:00:05:15\n",
+    b"START_TARGETS\nTARGET_TYPE,TARGET_LIST_NUMBER,TARGET_ID,LABEL,DURATION,FOLLOW,LINK\n"
+    b"1,1,5,a,3,H-1,\nEND_TARGETS\nSTART_SHOWCONTROL\nTARGET_TYPE,TIME_ADDRESS,ACTION\n"
+    b"28,01:00:00:05,Cue 1 / 5\nEND_SHOWCONTROL\n",
+]
+SHOW_FILE = b"""version = 1
+surface_groups = [{name = "wall", surfaces = "surface-0..surface-1"}]
+console_groups = [{name = "desks", consoles = ["a", "b"]}]
+[[lists]]
+name = "main"
+timecode_source = "main"
+timecode_rate = "29.97df"
+[[lists.cues]]
+number = 1.5
+label = "Intro"
+timecode = "01:00:00;00"
+continuation = "auto-follow"
+post_wait = "1:30"
+actions = [{type = "play", surfaces = "wall", asset = "asset-0", position = "3f"},
+  {type = "fade", surfaces = ["all"], layer = 1, opacity = 0.5, duration_frames = 9}]
+"""
 SEEDS = {
     "artnet": [b"Art-Net\0" + bytes.fromhex("0097 000e 0000 1d3b3b17 02")],
     # For each type of message: its field, which holds an integer and a nested message.
@@ -31,6 +56,7 @@ SEEDS = {
         bytes([(number << 3 | 2) & 127 | 128, number >> 4, 6, 8, 1, 18, 2, 8, 1])
         for number in range(1, 40)
     ],
+    "cue_sheet": CUE_SHEETS,
     "ltc": [encode_ltc(0, 3), b"RIFF\0\0\0\0WAVEfmt " + WAV_FORMAT + b"data" + bytes(range(68))],
     "msc": [
         bytes.fromhex("f07f7f0201 04 0000050000 352e31 00 31 f7 f07f000230 06 01007f7f f7"),
@@ -40,6 +66,7 @@ SEEDS = {
     "osc_packet": [*OSC_MESSAGES, encode_bundle([encode_bundle(OSC_MESSAGES, unix_time=1)])],
     "osc_stream": [add_length_prefix(encode_osc("/go")), b"\xc0/\xdb\xdc\xdb\xdd\xc0"],
     "request_json": [json.dumps({"request_id": "b", **fields}).encode() for fields in REQUESTS],
+    "show_file": [SHOW_FILE],
     "timecode_text": [b"00:09:59;29", b"29.97 NDF"],
     "websocket": [b"\x01\x81\0\0\0\0{\x89\x80\0\0\0\0\x80\xfe\0\x80\0\0\0\0" + b"}" * 128],
 }
