@@ -69,6 +69,9 @@ One run on one busy 8-core machine, 2 surfaces and 3 voters, time of the whole c
 | Restart 8 processes | 754 ms |
 | Preflight with the drill | 210 ms |
 
+At 48 surfaces on the idle machine, preflight with the drill took 5.1 s, replacing a player 247 ms and
+restarting 101 processes 18.9 s, with 193 takeovers and 0 defective ticks of 2,916.
+
 Ten hosts in network namespaces, with a voter cut off and a player killed, both replaced, both
 returning, and a rolling restart: 0 defective ticks of 860, and 1,550 cues with none deferred.
 

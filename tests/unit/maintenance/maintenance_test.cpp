@@ -16,7 +16,7 @@ constexpr NodeId kVoter{0};
 
 class Maintenance : public testing::Test {
  protected:
-  ~Maintenance() override { std::filesystem::remove(config_.get_budget_path()); }
+  void TearDown() override { std::filesystem::remove(config_.get_budget_path()); }
 
   TemporaryDirectory directory_;
   const ClusterConfig config_ =
