@@ -28,7 +28,10 @@ void ClockFollower::answer_probe(const Origin& origin, const ClockProbe& probe) 
   }
   context_.send_message(origin.node, reply);
   // The sink probes only while it restarts, and its clock may then step.
-  if (origin.node != context_.rig.get_sink()) return;
+  if (origin.node == context_.rig.get_sink()) start_settling();
+}
+
+void ClockFollower::start_settling() {
   missing_sample_count_ = kSettlingSampleCount;
   if (!estimate_) last_sink_reply_time_ = context_.now;
 }

@@ -18,6 +18,8 @@ class ClockFollower {
   /// Takes the era and limit of another node, and drops an estimate of an earlier era.
   void merge_bound(const ClockBound& bound);
   /// Once settled it requests no wake-up of its own: probes go out with the node's other work.
+  /// Probes at the fast rate again, because the sink's clock may have stepped.
+  void start_settling();
   void poll();
 
   /// Null until the first accurate sample.

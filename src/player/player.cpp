@@ -39,7 +39,11 @@ void Player::receive_message(const Origin& origin, const Message& message) {
             feed_.receive_snapshot(snapshot, release_);
             validate_release();
           },
-          [&](const Tally& tally) { fence_ = tally.fence; },
+          [&](const Tally& tally) {
+            fence_ = tally.fence;
+            // The sink has restarted, and its probes may have been lost.
+            if (fence_.holder == Incarnation()) clock_.start_settling();
+          },
           [&](const RecordRequest& request) {
             if (record_ && record_->show_frame == request.frame) record_due_ = true;
           },

@@ -45,8 +45,9 @@ void Announcer::wake_responders(VoterSet healthy_voters) {
   auto players = players_.list_lagging_players({}, update_.release, false);
   std::erase_if(players, [&](NodeId player) {
     const auto surface = context_.rig.get_surface(player);
-    return !unconfirmed.contains(surface) ||
-           !switcher_.get_statuses()[surface.value].is_responder(player);
+    const auto& status = switcher_.get_statuses()[surface.value];
+    // A player of a blank surface may not be rendering yet, and would then wake too late.
+    return status.on_air && (!unconfirmed.contains(surface) || !status.is_responder(player));
   });
   const auto share = std::max(kMinPlayersPerSender, players.size() / (healthy_voters.count() + 1));
   for (const auto voter : context_.rig.list_nodes(Role::kVoter)) {
