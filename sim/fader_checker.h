@@ -9,7 +9,7 @@
 namespace cuelock::sim {
 
 /// The latest value of a fader wins: the log has its values in the order of the moves and, without
-/// a recent fault, on time. Each fader must be sent to one voter.
+/// a recent fault, on time. Each fader must be sent to one voter, and must not repeat a level soon.
 class FaderChecker final : public Observer {
  public:
   explicit FaderChecker(Cluster& cluster) : cluster_(cluster) { cluster.add_observer(*this); }

@@ -6,6 +6,8 @@ namespace cuelock::sim {
 namespace {
 
 constexpr Duration kFaderInterval = 1000ms / 44;
+/// It is odd, so a level identifies one of 65,536 consecutive moves.
+constexpr std::int64_t kLevelStride = 7919;
 constexpr Duration kMaxSongDuration = 4min;
 
 }  // namespace
@@ -157,7 +159,7 @@ void Workload::move_fader() {
       cluster_.submit_level(voter, {.type = ActionType::kLevel,
                                     .surfaces = {surface},
                                     .layer = layer,
-                                    .opacity = random_.draw_integer(0, kFullOpacity)});
+                                    .opacity = ++move_count_ * kLevelStride % (kFullOpacity + 1)});
     });
   }
 }

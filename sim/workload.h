@@ -61,6 +61,7 @@ class Workload final : public Observer {
   /// The last acknowledged switch, from which most cues take their assets.
   MediaSwitch media_;
   std::int64_t request_count_ = 0;
+  std::int64_t move_count_ = 0;
 
   /// The last show that was sent.
   Show show_;

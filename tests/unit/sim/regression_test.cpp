@@ -220,5 +220,29 @@ TEST_F(RegressionTest, BacklogOfDelayedRecordsDoesNotDisplaceTheCurrentOne) {
   EXPECT_EQ(presented_record_.show_frame, last_tick_);
 }
 
+TEST_F(RegressionTest, PlayerThatMissedTheProbesOfANewEraResynchronizesAtItsFirstTally) {
+  start_cluster(make_rig(1, 1));
+  for (auto outage = 400ms; outage < 650ms; outage += 50ms) {
+    kill_nodes({sink_, voters_[0]});
+    cluster_->get_network().add_fault({sink_, voters_[0]}, players_, kLinkDown, outage);
+    start_nodes(nodes_);
+    advance_time(outage + 80ms);
+    ASSERT_EQ(presented_record_.show_frame, last_tick_);
+    advance_time(kRecoveryTimeout);
+  }
+}
+
+TEST_F(RegressionTest, FirstReleaseOfARebootedSinkWakesPlayersThatAreNotRendering) {
+  start_cluster(make_rig(1, 1));
+  cut_links(voters_, players_);
+  cut_power(exclude_nodes(nodes_, voters_));
+  const auto& event_counts = simulation_->get_coverage().event_counts;
+  const auto caught_up_count = event_counts.at("player_caught_up");
+  start_nodes(nodes_);
+  advance_until([&] { return get_disk(sink_).read_marker().has_value(); }, 1s);
+  advance_time(3ms);
+  EXPECT_EQ(event_counts.at("player_caught_up"), caught_up_count + 2);
+}
+
 }  // namespace
 }  // namespace cuelock::sim
