@@ -76,6 +76,7 @@ class FaultInjector {
   void delay_disks(NodeId node, Duration duration);
   void fail_disk(NodeId node, Duration duration);
   void erase_disk(NodeId node, Duration duration);
+  void erase_sink_without_voters(NodeId node, Duration duration);
   void roll_back_disk(NodeId node, Duration duration);
   void flip_bit(NodeId node, Duration duration);
   void remove_segment(NodeId node, Duration duration);

@@ -36,6 +36,7 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
       {"delay_disks", kVoterOrSink, &FaultInjector::delay_disks},
       {"fail_disk", kVoterOrSink, &FaultInjector::fail_disk},
       {"erase_disk", kVoterOrSink, &FaultInjector::erase_disk},
+      {"erase_sink_without_voters", kPlayer, &FaultInjector::erase_sink_without_voters},
       {"roll_back_disk", kVoterOrSink, &FaultInjector::roll_back_disk},
       {"flip_bit", kVoterOrSink, &FaultInjector::flip_bit},
       {"remove_segment", kVoterOrSink, &FaultInjector::remove_segment},
@@ -195,6 +196,13 @@ void FaultInjector::fail_disk(NodeId node, Duration duration) {
 
 void FaultInjector::erase_disk(NodeId node, Duration duration) {
   replace_disk(node, {}, duration);
+}
+
+/// The sink must resume from one player's projection, and then meets a player without a log.
+void FaultInjector::erase_sink_without_voters(NodeId node, Duration duration) {
+  crash_all_voters(node, 2 * duration);
+  erase_disk(rig_.get_sink(), duration / 8);
+  crash_process(node, duration);
 }
 
 void FaultInjector::roll_back_disk(NodeId node, Duration duration) {

@@ -28,7 +28,10 @@ struct ShowPlan {
 
 Rig draw_rig(Random& random) {
   const auto voter_count = random.draw_element(std::array{1U, 3U, 3U, 3U, 5U, 5U, 5U});
-  auto rig = make_rig(voter_count, random.draw_element(std::array{1U, 2U, 2U, 2U, 3U, 4U}));
+  // The sink relays a release through the voters only for more than 8 surfaces.
+  auto rig = make_rig(voter_count, random.draw_chance(4)
+                                       ? random.draw_integer(9, 18)
+                                       : random.draw_element(std::array{1, 2, 2, 2, 3, 4}));
   for (auto& surface : rig.surfaces) surface.optional = random.draw_chance(25);
   rig.snapshot_interval = random.draw_element(std::array{1, 1, 2, 8, 64});
   rig.frame_rate = random.draw_element(kFrameRates);

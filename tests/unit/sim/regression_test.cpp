@@ -197,6 +197,8 @@ TEST_F(RegressionTest, ReleaseDuringWarmUpSurvivesTheSinkAndTheOnlyVoter) {
   cut_links(voters_, players_);
   cluster_->get_network().add_fault({sink_}, players_,
                                     {.loss_percent = 100, .filter = is_message<Tally>}, 300ms);
+  cluster_->get_network().add_fault(
+      players_, {sink_}, {.loss_percent = 100, .filter = is_message<FetchRequest>}, 300ms);
   cut_power({sink_});
   start_nodes({sink_});
   simulation_->get_triggers().run_after_message(
@@ -238,6 +240,8 @@ TEST_F(RegressionTest, FirstReleaseOfARebootedSinkWakesPlayersThatAreNotRenderin
   cut_power(exclude_nodes(nodes_, voters_));
   const auto& event_counts = simulation_->get_coverage().event_counts;
   const auto caught_up_count = event_counts.at("player_caught_up");
+  start_nodes({sink_});
+  advance_time(10ms);  // The players' timers must not coincide with the release.
   start_nodes(nodes_);
   advance_until([&] { return get_disk(sink_).read_marker().has_value(); }, 1s);
   advance_time(3ms);
