@@ -78,7 +78,10 @@ class Ledger {
   /// The same for a log that has only gained `operation`, without decoding it.
   void apply_appended(Operation operation);
 
-  [[nodiscard]] bool is_current() const { return position_ == log_.get_last_position(); }
+  /// Whether the log has grown, and has not replaced any entry that the state refers to.
+  [[nodiscard]] bool is_behind() const {
+    return position_ != log_.get_last_position() && log_.contains(position_);
+  }
   [[nodiscard]] const LedgerState& get_state() const { return state_; }
   [[nodiscard]] const RequestTable& get_requests() const { return requests_; }
   /// The record of a request that reached a voter in `scope`, if the log has it.

@@ -117,7 +117,7 @@ void Voter::poll() {
   drop_stale_sequencer();
   // New entries leave for the disk and the other nodes first. The next poll applies them. A
   // candidate cannot wait: it must know the replaced hosts before their votes arrive.
-  ledger_postponed_ = !ledger_postponed_ && !ledger_.is_current() && raft_.get_leader();
+  ledger_postponed_ = !ledger_postponed_ && ledger_.is_behind() && raft_.get_leader();
   if (ledger_postponed_) {
     context_.wake_at(context_.now);
   } else {
