@@ -52,6 +52,9 @@ void FeedFollower::receive_update(NodeId source, const FeedUpdate& update, LogPo
     if (!backfill_) backfill_.emplace(context_, log_);
     merge_update(source, expanded, release);
     backfill_->set_target(log_.get_last_index());
+  } else if (update.target >= release) {
+    // The answer came too early. This keeps the fetcher from backing off meanwhile.
+    fetcher_.announce_position(source, release);
   }
 }
 
