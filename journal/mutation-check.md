@@ -32,3 +32,12 @@ livelock's symptom on seeds that the control passed. The control now runs the wh
   delivered in order of arrival. It now uses the daemon's order.
 - With the verifier's `slow_takeover` enabled, 5 of 500 seeds fail, with 7 to 26 blank ticks. The
   rule that replaced it sets no limit within 250 ms of a fault of the sink or of both players.
+
+## Snapshots, the projected feed and cue lists
+
+Fourteen more mutants make 38. Two survived 2,000 seeds at first.
+
+| Survivor | Why | Change |
+| --- | --- | --- |
+| `sink_serves_projected_log` | It needs an empty sink, no voter and a restarted player at once. | One fault does all three. It also found a real defect. |
+| `commit_only_newest` | With batched requests, it no longer delayed a commit past 7 ms in those seeds. | A leader commits an entry as soon as a majority has reported it. |

@@ -91,10 +91,52 @@ opened. With `O_DIRECT` this needs a volatile disk cache, so only the simulated 
   the time and started a new era at its limit, unknown to the voters. After losing that state it
   inherited the old era from two players. Such an era now starts at the marked tick.
 
-## Open
+- **A release that no surviving node had** (seed 5009371). During its warm-up the sink released a
+  `Reschedule` that no player held, and crashed before storing it, while the only voter was down.
+  While any player is rendering, that release now waits up to 2 s for a holder.
 
-Seeds 5,000,000 to 5,099,999 have one failure. The check was left as it is.
+## With cue lists, timecode and the projected feed
 
-- **Seed 5009371: no presentation within 250 ms of a sink restart.** During its warm-up the sink
-  released a `Reschedule` that no surviving player held, and crashed before storing it, while the
-  only voter was down. Either the release must wait for a holder, or the check promises too much.
+The reference timeline was written from `docs/playback.md` without reading `src/timeline`, and the
+list model from `docs/cue-lists.md`. Each defect below has a scenario in `tests/unit/sim/`.
+
+| Seed | Symptom | Cause and fix |
+| --- | --- | --- |
+| 6104333 | A player requested a media frame that does not exist. | Its preview skipped a media switch that had missed its frame, then applied a goto resolved for that version. A restore now takes the length from the active media. |
+| 6138498 | A cue ran, but was refused as a reused id. | The next performance reused the id while the first request was in flight, and the lookup preferred the latest scope. It now takes the earliest. |
+| 6406502 | A voter threw an exception on a status query. | Its ledger was postponed by one poll after the log's suffix was replaced. It is now postponed only if the log has merely grown. |
+| 6000055 | A timecode cue fired twice. | A start anchor fires the cues of the last 600 ms, also after a quick disarm and arm. The ledger now records how far the ended sequence ran. |
+| 6134372 | The chase jumped back and fired a cue again. | Delayed reports of the first reader counted as fresh. A returning reader is now ignored until its reports are later than the last confirmed jump or stop. |
+| 6000025, 6000675 | A goto emptied a layer; a follow never ran. | A `play` of a removed asset does nothing, but restores and follows treated it as a replacement. |
+| 6000000 | The sink was muted after an acknowledged restore. | The mute after a restart was applied later, when the clock started. |
+| 6110130 | A standby's timely record was dropped. | A backlog of delayed records had used the limit of 8 per tick. Late records may now use only 4. |
+| 6363434 | A connected player was blank for over 250 ms. | It had missed the probes of a sink with a new era, and kept its slow probe rate. A tally without a holder now restores the fast rate. |
+| 6304026 | A connected player was blank on the first tick. | It was not rendering, so it read the deferred release 11 ms late. Players of blank surfaces are now woken. |
+| 6408502 | An empty sink needed over 250 ms to present. | It ignored the only player's answers during its 50 ms wait for a voter, and had then backed off. That player now stays a fast source. |
+
+The last one appeared in 6 of 10,000 seeds once a fault combined its three conditions, and in none
+of the 106,000 before. That fault was added because a mutant survived.
+
+**The checks were at fault** in these cases:
+
+- A delay of timecode by up to 25 ms cannot be told from jitter, so it is trimmed only after 32
+  frames. The check assumed 400 ms; it now uses the documented time.
+- A new era skips five minutes of frames and the steps in them, so it counts as a backward jump.
+- A pause or panic may run although the media switch before it was refused. The verifier required
+  that no request did.
+- The text left open whether a follow is fixed after each action or after each cue, and where a
+  paused clip ends after a seek past its end. The reference timeline now agrees with the players.
+
+**Two earlier exemptions were tightened.** Any packet loss suspended P3's limit of 2 blank ticks;
+now only a message that was really delayed, or dropped at a rate above 10%, does. A player that a
+restored sink cannot serve was exempt for 1 s after it reached another source; now for 250 ms. Without
+such a source the exemption must stay, because the sink lacks that surface's actions.
+
+## Known limits
+
+- A sink without its marker ends its warm-up early if a cue is due on the next tick. If its first
+  release is less than about 1 ms before that tick, a player that has just started is blank for it.
+  The check still forbids this, so a rare seed may fail.
+- If the voters and the sink's disk all lose the last release, a sink that has resumed from the
+  players blocks every election, because their projections cannot rebuild the log. This is outside
+  the fault model. A reboot of the rig ends it.

@@ -38,3 +38,16 @@ sample media; one run each on an 8-core virtual machine.
 
 The target was 100 times real time, so the naive timeline was not optimized. With media that does
 not repeat, the verifier must read every presented media frame once; that case was not measured.
+
+With cue lists, a synthetic three-hour show of 2,500 GOs, each a chain of four cues with a follow,
+took 21.6 s (500 times real time) and 16 MB: one run, on a busy 32-core virtual machine.
+
+## Cue lists and performances
+
+The verifier executes each logged resolution and does not resolve the command again. Only the
+simulator does that. It derives the scope of request ids from the `Outcome` entries, because the
+logged scope is the leader's own claim.
+
+The cue export lists steps as they ran, not as they were logged. Otherwise every reader would need
+its own implementation of follows and anchors. A report for one performance filters ticks and
+requests, but still executes the earlier log, because layers outlive a performance.

@@ -119,24 +119,45 @@ void TimingChecker::observe_sink_start(bool has_marker) {
 }
 
 void TimingChecker::observe_message(NodeId sender, NodeId destination, const Message& message,
-                                    std::optional<GlobalTime> /*arrival*/) {
+                                    std::optional<GlobalTime> arrival) {
   if (const auto* fetch = std::get_if<FetchRequest>(&message);
       fetch != nullptr && sink_lacks_prefix_ && destination == rig_.get_sink() &&
       rig_.get_role(sender) == Role::kPlayer && fetch->positions.front() < restored_release_ &&
       !can_fetch_from_voter(sender) && !is_steady_source(rig_.get_partner(sender), sender)) {
     unserved_times_[sender.value] = cluster_.get_time();
   }
+  if (const auto* reply = std::get_if<AppendReply>(&message))
+    append_replies_[sender] = {*reply, arrival.value_or(kNever)};
   const auto* request = std::get_if<AppendRequest>(&message);
   if (request == nullptr || request->term < leader_term_) return;
   if (std::exchange(leader_term_, request->term) != request->term) append_times_.clear();
   append_times_.try_emplace(request->slice.get_last_index(), cluster_.get_time());
   append_times_.erase(append_times_.begin(), append_times_.upper_bound(request->commit_index));
   if (append_times_.empty()) return;
+  check_commit_index(sender, *request);
   const auto [index, append_time] = *append_times_.begin();
   if (cluster_.get_time() > append_time + kCommitTimeout &&
       get_voter_recovery_time() <= cluster_.get_time()) {
     throw Violation("voter-{} did not commit entry {} within {} ms without a recent voter fault",
                     sender.value, index.value, kCommitTimeout / 1ms);
+  }
+}
+
+void TimingChecker::check_commit_index(NodeId leader, const AppendRequest& request) const {
+  const LogPosition next{request.term, request.commit_index + 1};
+  const auto synced_count = std::ranges::count_if(cluster_.get_voters(), [&](NodeId voter) {
+    if (voter == leader)
+      return cluster_.get_host(leader).get_disk().get_synced_log().log.contains(next);
+    const auto entry = append_replies_.find(voter);
+    if (entry == append_replies_.end()) return false;
+    const auto& [reply, arrival] = entry->second;
+    return reply.term == next.term && reply.durable_index >= next.index &&
+           reply.standing == Standing::kAdmitted && arrival <= cluster_.get_time();
+  });
+  if (2 * synced_count > std::ssize(cluster_.get_voters()) && request.healthy_voters.all() &&
+      get_voter_recovery_time() <= cluster_.get_time()) {
+    throw Violation("voter-{} did not commit entry {}, which a majority has reported as synced",
+                    leader.value, next.index.value);
   }
 }
 

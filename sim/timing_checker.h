@@ -34,6 +34,8 @@ class TimingChecker final : public Observer {
  private:
   void schedule_readiness_check();
   void check_backfill(const ClosedTick& tick);
+  /// A leader commits an entry as soon as it knows that a majority has synced it.
+  void check_commit_index(NodeId leader, const AppendRequest& request) const;
   void check_cue_deadline(const Attempt& attempt) const;
   /// The end of the last fault of `player`, its media or its link to the sink.
   [[nodiscard]] GlobalTime get_player_fault_end(NodeId player) const;
@@ -59,6 +61,8 @@ class TimingChecker final : public Observer {
   Term leader_term_;
   /// When the leader of `leader_term_` first sent each uncommitted slice, by its last index.
   std::map<LogIndex, GlobalTime> append_times_;
+  /// The last one of each follower, and its arrival.
+  std::map<NodeId, std::pair<AppendReply, GlobalTime>> append_replies_;
   /// By request_id.
   std::unordered_map<std::string, AttemptId> first_attempts_;
 };

@@ -262,5 +262,17 @@ TEST_F(CueListTest, PlayerPreviewsAGotoBehindAMediaSwitchThatHasMissedItsFrame) 
   EXPECT_THAT(send_transport(kGoto, "2"), is_acknowledged());
 }
 
+TEST_F(CueListTest, StatusIsValidDirectlyAfterARefusedGoIsReplacedInTheLog) {
+  const auto old_leader = get_leader();
+  isolate_nodes({old_leader}, 100ms);
+  cluster_->submit_request(old_leader, make_transport(kGo));
+  std::optional<ShowStatus> status;
+  simulation_->get_triggers().run_after_event(
+      [](std::string_view name) { return name == "log_suffix_replaced"; },
+      [&](NodeId voter) { status = get_status(voter).show; });
+  advance_time(200ms);
+  EXPECT_FALSE(status.value().refused_go);
+}
+
 }  // namespace
 }  // namespace cuelock::sim

@@ -240,12 +240,27 @@ TEST_F(RegressionTest, FirstReleaseOfARebootedSinkWakesPlayersThatAreNotRenderin
   cut_power(exclude_nodes(nodes_, voters_));
   const auto& event_counts = simulation_->get_coverage().event_counts;
   const auto caught_up_count = event_counts.at("player_caught_up");
+  get_disk(sink_).replace_content({});
   start_nodes({sink_});
   advance_time(10ms);  // The players' timers must not coincide with the release.
   start_nodes(nodes_);
   advance_until([&] { return get_disk(sink_).read_marker().has_value(); }, 1s);
   advance_time(3ms);
   EXPECT_EQ(event_counts.at("player_caught_up"), caught_up_count + 2);
+}
+
+TEST_F(RegressionTest, EmptySinkReturnsToAPlayerThatAnsweredWhileItWaitedForTheVoters) {
+  start_cluster(make_rig(5, 4));
+  for (const auto survivor : players_) {
+    kill_nodes(exclude_nodes(nodes_, {survivor}));
+    get_disk(sink_).replace_content({});
+    const auto last_presented_frame = presented_record_.show_frame;
+    start_nodes({sink_});
+    advance_time(kCatchUpTimeout);
+    ASSERT_GT(presented_record_.show_frame, last_presented_frame);
+    start_nodes(nodes_);
+    advance_time(kRecoveryTimeout);
+  }
 }
 
 }  // namespace
