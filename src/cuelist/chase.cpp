@@ -60,14 +60,16 @@ struct ListChase {
       anchor.type = error < kMaxStopDistance ? kStop : kLocate;
       return anchor;
     }
-    if (source.state == TimecodeState::kRolling && error >= kMinJump) {
+    // The last anchor may have been up to a frame off before the source stepped.
+    if (source.state == TimecodeState::kRolling && error >= kMinJump + frame_rate.get_period()) {
       // The frames that confirmed the start are played too, but not a source's distant past.
       const auto first_offset = get_offset(source.first_timecode);
       if (anchor.first_offset - first_offset < frame_rate.count_frames(2 * kMaxStopDistance))
         anchor.first_offset = first_offset;
       // If only the chase was interrupted, and not the source, some of those cues have run.
       const auto& ended = inputs.transport.get_list(list.name).ended_sequence;
-      if (ended && abs(origin - frame_rate.get_frame_start(ended->origin_frame)) < kMinJump)
+      if (ended && abs(origin - frame_rate.get_frame_start(ended->origin_frame)) <
+                       kMinJump + frame_rate.get_period())
         anchor.first_offset = std::max(anchor.first_offset, ended->end_offset);
       return anchor;
     }
