@@ -117,10 +117,15 @@ list model from `docs/cue-lists.md`. Each defect below has a scenario in `tests/
 The last one appeared in 6 of 10,000 seeds once a fault combined its three conditions, and in none
 of the 106,000 before. That fault was added because a mutant survived.
 
+Reading the chase for seed 679 found one more: the error of a step included up to a frame of
+untrimmed drift, so a step of under 100 ms could count as a jump and repeat a cue.
+
 **The checks were at fault** in these cases:
 
 - A delay of timecode by up to 25 ms cannot be told from jitter, so it is trimmed only after 32
   frames. The check assumed 400 ms; it now uses the documented time.
+- Seed 679: for a drop-frame list, a 25 fps source steps back by 67 ms at a dropped label. Together
+  with a real step of 68 ms, that is a jump.
 - A new era skips five minutes of frames and the steps in them, so it counts as a backward jump.
 - A pause or panic may run although the media switch before it was refused. The verifier required
   that no request did.

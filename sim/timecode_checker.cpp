@@ -17,8 +17,8 @@ constexpr Duration kTimingAllowance = kMaxTimecodeJitter + 2ms;
 /// A delay of the documented 25 ms, plus that allowance, counts as jitter for this many frames.
 constexpr Duration kMaxJitterStep = 25ms + kTimingAllowance;
 constexpr int kJitterFrameCount = 32;
-/// A shorter step is no jump, so the cues that it passes still run.
-constexpr Duration kMinJump = 150ms;
+/// 100 ms and two frames at 24 fps. A shorter step may be no jump, so the cues that it passes run.
+constexpr Duration kMinJump = 190ms;
 
 }  // namespace
 
@@ -36,6 +36,7 @@ void TimecodeChecker::observe_timecode(const TimecodeFrame& frame) {
   const auto origin = sample.start - frame.timecode.get_elapsed_time();
   const auto step = origin - std::exchange(source.last_origin, origin);
   if (frame.after_jump || abs(step) > 500us) {
+    if (!frame.after_jump) source.steps.push_back(frame.timecode);
     const auto frame_count = step > 0s && step <= kMaxJitterStep ? kJitterFrameCount : 0;
     source.steady_since =
         std::max(source.steady_since,
@@ -147,11 +148,16 @@ const Show* TimecodeChecker::find_chased_show(ShowFrame frame) const {
 void TimecodeChecker::check_repetitions(const CueList& list, const ShowCue& cue) {
   if (!cue.timecode_frame || cue.pre_wait_frames > 0) return;
   const auto trigger_time = Timecode{list.timecode_rate, *cue.timecode_frame}.get_elapsed_time();
-  const auto jump_count =
-      std::ranges::count_if(sources_[list.timecode_source].jumps, [&](Timecode position) {
-        return position.convert_label(list.timecode_rate).get_elapsed_time() <=
-               trigger_time + kMinJump;
-      });
+  const auto precedes_trigger = [&](Timecode position) {
+    return position.convert_label(list.timecode_rate).get_elapsed_time() <= trigger_time + kMinJump;
+  };
+  const SourceHistory& source = sources_[list.timecode_source];
+  const auto jump_count = std::ranges::count_if(source.jumps, precedes_trigger) +
+                          std::ranges::count_if(source.steps, [&](Timecode position) {
+                            const int seconds = position.get_label().seconds;
+                            return position.rate != list.timecode_rate &&
+                                   (seconds == 0 || seconds == 59) && precedes_trigger(position);
+                          });
   const auto run_count = std::ssize(executions_[{list.name, cue.number}]);
   if (run_count > jump_count) {
     throw Violation("cue {} of list {} ran {} times, but timecode started before it {} times",

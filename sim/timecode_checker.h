@@ -30,6 +30,8 @@ class TimecodeChecker final : public Observer {
 
   struct SourceHistory {
     std::vector<Timecode> jumps;
+    /// At a dropped label, a small step can amount to a jump for a list of another rate.
+    std::vector<Timecode> steps;
     std::optional<Timecode> last_timecode;
     std::vector<Sample> steady_samples;
     GlobalTime steady_since;

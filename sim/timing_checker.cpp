@@ -146,8 +146,8 @@ void TimingChecker::observe_message(NodeId sender, NodeId destination, const Mes
 void TimingChecker::check_commit_index(NodeId leader, const AppendRequest& request) const {
   const LogPosition next{request.term, request.commit_index + 1};
   const auto synced_count = std::ranges::count_if(cluster_.get_voters(), [&](NodeId voter) {
-    if (voter == leader)
-      return cluster_.get_host(leader).get_disk().get_synced_log().log.contains(next);
+    if (!cluster_.get_host(voter).get_disk().get_synced_log().log.contains(next)) return false;
+    if (voter == leader) return true;
     const auto entry = append_replies_.find(voter);
     if (entry == append_replies_.end()) return false;
     const auto& [reply, arrival] = entry->second;

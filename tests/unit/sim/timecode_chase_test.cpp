@@ -185,5 +185,16 @@ TEST_F(TimecodeChaseTest, DelayedReportsOfOneReaderDoNotUndoAStopThatAnotherHasC
   EXPECT_EQ(compute_playback().positions[0], kEmpty);
 }
 
+TEST_F(TimecodeChaseTest, StepOf95MsAfterUntrimmedDriftRepeatsNoCue) {
+  load_song(2, 120);
+  roll_from(30);
+  advance_time(500ms);
+  source_->delay_next_frame(13ms);
+  advance_time(1460ms);
+  source_->delay_next_frame(95ms);
+  advance_time(1s);
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "2"));
+}
+
 }  // namespace
 }  // namespace cuelock::sim
