@@ -112,6 +112,7 @@ list model from `docs/cue-lists.md`. Each defect below has a scenario in `tests/
 | 6110130 | A standby's timely record was dropped. | A backlog of delayed records had used the limit of 8 per tick. Late records may now use only 4. |
 | 6363434 | A connected player was blank for over 250 ms. | It had missed the probes of a sink with a new era, and kept its slow probe rate. A tally without a holder now restores the fast rate. |
 | 6304026 | A connected player was blank on the first tick. | It was not rendering, so it read the deferred release 11 ms late. Players of blank surfaces are now woken. |
+| 6521237 | A cue was a frame late without a fault. | An anchor overtook the requests that waited for their batch, and raised their minimum frame. It now takes their frame. |
 | 6408502 | An empty sink needed over 250 ms to present. | It ignored the only player's answers during its 50 ms wait for a voter, and had then backed off. That player now stays a fast source. |
 
 The last one appeared in 6 of 10,000 seeds once a fault combined its three conditions, and in none

@@ -141,7 +141,12 @@ void Sequencer::chase_timecode(const TimecodeTracker& tracker) {
   const auto inputs = get_stamp_inputs();
   auto anchors = chase_.make_anchors(tracker, ledger_.get_show_inputs(),
                                      context_.rig.frame_rate.get_frame_at(inputs.now));
-  if (!anchors.empty()) append_operation(stamp_anchors(std::move(anchors), inputs));
+  if (anchors.empty()) return;
+  // Frames do not decrease in log order, so a later stamp would defer the queued requests.
+  auto frame = context_.rig.frame_rate.get_frame_at(inputs.now);
+  if (!queued_requests_.empty() && queued_requests_.front().received_frame < frame)
+    frame = frame - 1;
+  append_operation(stamp_anchors(std::move(anchors), frame, inputs));
 }
 
 void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters) {

@@ -184,13 +184,14 @@ Operation stamp_request(Request request, ShowFrame received_frame, const StampIn
   return stamped;
 }
 
-StampedRequest stamp_anchors(std::vector<ResolvedOperation> anchors, const StampInputs& inputs) {
+StampedRequest stamp_anchors(std::vector<ResolvedOperation> anchors, ShowFrame received_frame,
+                             const StampInputs& inputs) {
   StampedRequest stamped{.request = {.console = "timecode",
                                      .command = TransportCommand{{{TransportVerb::kAnchor}}},
                                      .max_delay_frames = kMaxFrameCount},
                          .resolution = std::make_shared<Resolution>(Resolution{std::move(anchors)}),
                          .request_scope = inputs.ledger.get_state().request_scope};
-  assign_frames(stamped, inputs.rig.frame_rate.get_frame_at(inputs.now), inputs);
+  assign_frames(stamped, received_frame, inputs);
   return stamped;
 }
 

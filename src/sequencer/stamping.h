@@ -22,7 +22,7 @@ struct StampInputs {
 
 /// Anchors address no surface and may be deferred without limit, so they are never refused.
 [[nodiscard]] StampedRequest stamp_anchors(std::vector<ResolvedOperation> anchors,
-                                           const StampInputs& inputs);
+                                           ShowFrame received_frame, const StampInputs& inputs);
 
 /// Gives the requests above `release_index` another frame. `miss_count` is the number of
 /// consecutive missed cutoffs.

@@ -196,5 +196,16 @@ TEST_F(TimecodeChaseTest, StepOf95MsAfterUntrimmedDriftRepeatsNoCue) {
   EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "2"));
 }
 
+// TimingChecker requires every cue to be on time.
+TEST_F(TimecodeChaseTest, AnchorDefersNoCueThatWaitsForItsBatch) {
+  load_song(1, 0);
+  for (int millisecond = 0; millisecond < 10'000; ++millisecond) {
+    if (millisecond % 73 == 0) source_->roll_from(make_position(millisecond));
+    cluster_->submit_request(voters_[0], make_cue());
+    advance_time(1ms);
+  }
+  EXPECT_THAT(send_request(make_cue()), is_acknowledged());
+}
+
 }  // namespace
 }  // namespace cuelock::sim
