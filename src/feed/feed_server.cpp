@@ -8,6 +8,8 @@ namespace {
 /// 10,000 messages per second, or about 14 MB/s, with a burst of 100.
 constexpr Duration kMessageInterval = 100us;
 constexpr Duration kEntryInterval = 2us;
+/// About four times what decoding an entry takes.
+constexpr Duration kDecodingInterval = 4us;
 constexpr Duration kBurstDuration = 10ms;
 
 std::int64_t count_extra_datagrams(const Snapshot& snapshot) {
@@ -25,10 +27,12 @@ void FeedServer::serve_fetch(NodeId requester, const FetchRequest& request, LogP
                              LogIndex partial_index) {
   auto& reserved_until = reserved_until_.try_emplace(requester, kDistantPast).first->second;
   // The stage is dark while the sink catches up.
-  if (reserved_until > context_.now + kBurstDuration && requester != context_.rig.get_sink())
+  if (std::max(reserved_until, busy_until_) > context_.now + kBurstDuration &&
+      requester != context_.rig.get_sink())
     return;
 
   reserved_until = std::max(reserved_until, context_.now);
+  busy_until_ = std::max(busy_until_, context_.now) + kMessageInterval;
   const auto target = log_.get_last_position();
   LogIndex after;
   for (const auto position : request.positions) {
@@ -55,7 +59,9 @@ const LogProjector& FeedServer::get_projector(LogIndex after) {
   if (projector_ && projector_->get_previous() == log_.get_position(after) &&
       projector_->get_last().index > after && log_.can_attach(projector_->get_last()))
     return *projector_;
-  return projector_.emplace(context_.rig, log_, after, log_.get_last_index());
+  const auto& projector = projector_.emplace(context_.rig, log_, after, log_.get_last_index());
+  busy_until_ += kDecodingInterval * (projector.get_last().index - after);
+  return projector;
 }
 
 LogIndex FeedServer::send_snapshot(NodeId requester, LogIndex after) {

@@ -31,6 +31,8 @@ class FeedServer {
   std::optional<LogProjector> projector_;
   /// For each requester, the time until which its replies so far use up the permitted rate.
   std::map<NodeId, LocalTime> reserved_until_;
+  /// The same for all requesters together, so that serving leaves time for ticks and heartbeats.
+  LocalTime busy_until_ = kDistantPast;
 };
 
 }  // namespace cuelock

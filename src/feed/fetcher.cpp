@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/fan_out_time.h"
+
 namespace cuelock {
 namespace {
 
@@ -58,10 +60,10 @@ void Fetcher::poll(LogPosition release, bool forced) {
     return;
   }
   const bool retry_fast = attempt_count_ < kFastAttemptCount || !announcers_.empty();
-  if (!context_.check_deadline(wait_start_ + (retry_fast ? kFetchTimeout : kSlowFetchTimeout)))
-    return;
+  const auto timeout = scale_to_rig(retry_fast ? kFetchTimeout : kSlowFetchTimeout, context_.rig);
+  if (!context_.check_deadline(wait_start_ + timeout)) return;
   wait_start_ = context_.now;
-  context_.wake_at(context_.now + kFetchTimeout);
+  context_.wake_at(context_.now + timeout);
 
   // Announcers take turns, so one that cannot receive does not hide one that can.
   if (attempt_count_++ == 0) {

@@ -1,5 +1,7 @@
 #include "sequencer/sequencer.h"
 
+#include "model/fan_out_time.h"
+
 namespace cuelock {
 namespace {
 
@@ -17,6 +19,7 @@ constexpr int kBatchGapDivisor = 6;
 constexpr Duration kMaxReleaseWait = 20ms;
 /// A few requests at once are usually the start of a burst that is arriving through several voters.
 
+constexpr std::size_t kMinArrayCount = 100;
 constexpr Duration kBurstGap = 300us;
 constexpr Duration kMaxBurstWait = 1ms;
 
@@ -53,13 +56,17 @@ bool Sequencer::is_batch_due(LogIndex commit_index) {
   const auto unreleased = store_.get_log().find_last_timed(release_index_, index);
   if (index > commit_index || (unreleased && !context_.check_deadline(time + kMaxReleaseWait)))
     return false;
-  return queued_count_ == 1 || queued_count_ >= kMaxBatchCount ||
+  const bool is_array = queued_count_ >= kMinArrayCount && last_queued_time_ == first_queued_time_;
+  return queued_count_ == 1 || queued_count_ >= kMaxBatchCount || is_array ||
          context_.check_deadline(
-             std::min(last_queued_time_ + kBurstGap, first_queued_time_ + kMaxBurstWait));
+             std::min(last_queued_time_ + scale_to_rig(kBurstGap, context_.rig),
+                      first_queued_time_ + scale_to_rig(kMaxBurstWait, context_.rig)));
 }
 
 void Sequencer::stamp_batch() {
-  sustained_time_ = std::max(sustained_time_, context_.now) + kSustainedBatchInterval;
+  sustained_time_ =
+      std::max(sustained_time_, context_.now) +
+      std::max(kSustainedBatchInterval, scale_to_rig(kSustainedBatchInterval / 2, context_.rig));
   next_batch_time_ = context_.now + (sustained_time_ - context_.now) / kBatchGapDivisor;
   const auto inputs = get_stamp_inputs();
   std::size_t count = 0;

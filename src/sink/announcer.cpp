@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/fan_out_time.h"
+
 namespace cuelock {
 namespace {
 
@@ -19,7 +21,7 @@ void Announcer::poll(LogPosition limit, LogPosition release, VoterSet healthy_vo
                      LocalTime next_cutoff) {
   if (release != update_.release || highest_limit_ <= release) progress_time_ = context_.now;
   highest_limit_ = std::max(highest_limit_, limit);
-  const auto reminder_time = context_.now + kReminderInterval;
+  const auto reminder_time = context_.now + scale_to_rig(kReminderInterval, context_.rig);
   if (std::exchange(update_.target, limit) != limit) {
     next_reminder_time_ = std::min(next_reminder_time_, reminder_time);
   }
