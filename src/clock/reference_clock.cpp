@@ -12,6 +12,8 @@ constexpr Duration kMaxEarlyError = 1ms;
 /// How long a sink may have presented without any voter's knowledge before it lost its marker and
 /// its latest limit. A reboot of the rig takes about as long, so few scheduled cues are skipped.
 constexpr Duration kLostStateMargin = 5min;
+/// Twice the distance at which nodes keep the limit ahead of their clocks.
+constexpr Duration kMaxLimitLead = 20s;
 
 }  // namespace
 
@@ -69,6 +71,11 @@ std::optional<ShowTime> ReferenceClock::choose_start_time() {
   // Without a marker, only a majority of the voters is sure to know the latest era.
   if (!marked_time_ && answered_voters_.count() <= context_.rig.voter_count / 2) {
     return std::nullopt;
+  }
+  // A replaced sink can lead its followers back to its own era, but it cannot lower their limit.
+  if (!marked_time_ && best_sample_ &&
+      ClockEstimator(*best_sample_).to_show_time(context_.now) + kMaxLimitLead < bound_.limit) {
+    best_sample_.reset();
   }
   if (best_sample_)
     return std::max(marked_time_.value_or(ShowTime()),
