@@ -138,6 +138,31 @@ now only a message that was really delayed, or dropped at a rate above 10%, does
 restored sink cannot serve was exempt for 1 s after it reached another source; now for 250 ms. Without
 such a source the exemption must stay, because the sink lacks that surface's actions.
 
+## With host replacement
+
+Seeds 6,600,000 to 6,621,999 had 9 failures.
+
+- **Every cue was refused as too late** (seeds 6603986 and 6620911). A replaced sink kept
+  running in an era 5 minutes behind its successor's, and a later sink inherited that time. A sink
+  without its marker now rejects a time that is more than 20 s below the highest limit.
+- Two were the simulator's. It delivered a copy of a mute to the sink's next process, which the
+  authentication prevents (6614269). It also missed that a sink cannot reach a spare that it does
+  not know yet (6617836).
+
+## Open
+
+The checks were left as they are.
+
+- **Seed 6616155: the show clock went back 30 frames.** After a replacement of the sink and a reboot
+  of the rig, the old sink started an era at its marked tick, and the new one inherited it.
+- **Seed 6618607: every cue was refused as too late.** Three sink hosts started eras while voters were
+  replaced and the rig rebooted. The last era began 310 s before an earlier one. Why the voters that
+  answered had so low a limit is not known.
+- **Seeds 6600377 and 6608950: an acknowledged mute had no effect.** A voter that did not know the
+  new sink yet sent it to the old one.
+- **Seed 6617376: an old fader level replaced a newer one.** A crashed voter's last cue was delayed
+  until its next process had sent one. The leader would have to order them by received frame.
+
 ## Known limits
 
 - A sink without its marker ends its warm-up early if a cue is due on the next tick. If its first

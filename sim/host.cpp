@@ -52,6 +52,10 @@ void Host::start_process() {
   pause_end_ = now;
   has_power_ = true;
   discard_arrived_messages();
+  // Only these rely on the authentication, which binds a datagram to the receiver's incarnation.
+  std::erase_if(messages_, [](const auto& queued) {
+    return std::holds_alternative<SinkCommand>(*queued.message);
+  });
   create_node();
   request_poll(now);
 }

@@ -16,8 +16,10 @@ void TakeoverChecker::observe_tick(const ClosedTick& tick) {
     }
   }
   for (auto& [player, standby] : standbys_) {
-    if (presented.contains(rig.get_surface(player))) continue;
     Host& host = cluster_.get_host(player);
+    // A spare loses every message of a sink that does not know it yet.
+    if (!cluster_.get_host(rig.get_sink()).has_route_to(host)) standby = {};
+    if (presented.contains(rig.get_surface(player))) continue;
     const auto disruption_end =
         std::max({host.get_process_fault_end(), host.get_media().get_fault_end(),
                   cluster_.get_host(rig.get_sink()).get_process_fault_end(),

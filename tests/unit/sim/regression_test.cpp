@@ -263,5 +263,19 @@ TEST_F(RegressionTest, EmptySinkReturnsToAPlayerThatAnsweredWhileItWaitedForTheV
   }
 }
 
+TEST_F(RegressionTest, RebootedSinkInheritsNoTimeFarBelowTheLimitOfAVoter) {
+  start_cluster(make_rig(1, 1));
+  cut_power({sink_});
+  start_nodes({sink_});
+  // The reply of a voter that has followed a later era, and then a replaced sink.
+  auto& sink = cluster_->get_host(sink_);
+  const ClockReply reply{.prober = sink.get_incarnation(), .bound = {.limit = ShowTime(320s)}};
+  sink.enqueue_message(cluster_->get_time(), voters_[0],
+                       cluster_->get_host(voters_[0]).get_incarnation(),
+                       std::make_shared<Message>(reply), Delivery::kUrgent);
+  advance_time(kRecoveryTimeout);
+  EXPECT_GT(last_tick_, cluster_->get_rig().frame_rate.get_frame_at(reply.bound.limit));
+}
+
 }  // namespace
 }  // namespace cuelock::sim
