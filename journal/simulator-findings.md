@@ -156,8 +156,9 @@ The checks were left as they are.
 - **Seed 6616155: the show clock went back 30 frames.** After a replacement of the sink and a reboot
   of the rig, the old sink started an era at its marked tick, and the new one inherited it.
 - **Seed 6618607: every cue was refused as too late.** Three sink hosts started eras while voters were
-  replaced and the rig rebooted. The last era began 310 s before an earlier one. Why the voters that
-  answered had so low a limit is not known.
+  replaced and the rig rebooted. The last era began 310 s before an earlier one. The sink's majority
+  was one voter with an old limit and one with an empty disk. Excluding empty voters could block a
+  forced recovery, so the leader should probably raise the sink's limit instead.
 - **Seeds 6600377 and 6608950: an acknowledged mute had no effect.** A voter that did not know the
   new sink yet sent it to the old one.
 - **Seed 6617376: an old fader level replaced a newer one.** A crashed voter's last cue was delayed
