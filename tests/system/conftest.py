@@ -9,6 +9,7 @@ import pytest
 
 from harness import namespace, network
 from harness.cluster import BINARY, Cluster
+from harness.list_show import ListShow
 from harness.protocols import ControlledCluster
 from harness.scale import DEFAULT_SCALE, FULL_SCALE
 from harness.show import Show
@@ -68,8 +69,18 @@ def cluster_directory(request, session_namespaces, tmp_path):
 @pytest.fixture
 def unstarted_show(request, cluster_directory, scale):
     """An indirect parameter gives keyword arguments of `Cluster`."""
-    show = Show(Cluster(cluster_directory, scale.surface_count, **getattr(request, "param", {})))
-    print(f"cluster directory: {cluster_directory}")
+    cluster = Cluster(cluster_directory, scale.surface_count, **getattr(request, "param", {}))
+    yield from provide_show(request, Show(cluster))
+
+
+@pytest.fixture
+def unstarted_list_show(request, cluster_directory, scale, is_chase_steady):
+    cluster = Cluster(cluster_directory, scale.surface_count)
+    yield from provide_show(request, ListShow(cluster, is_chase_steady, scale.min_command_count))
+
+
+def provide_show(request, show):
+    print(f"cluster directory: {show.cluster.directory}")
     yield show
     show.close()
     if show.report:

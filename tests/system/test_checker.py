@@ -12,6 +12,7 @@ import xxhash
 
 from checker.record import Attempt, CutOff, Outage, Record, Row, SinkRun
 from checker.report import check_record
+from test_list_checker import LIST_CORRUPTIONS, list_failed_checks
 
 FRAME_NS = 20_000_000
 SURFACES = ["left", "right"]
@@ -118,10 +119,6 @@ def restart_sink(record, tick, clock_step_ns=0):
         row._replace(presented_at_ns=row.presented_at_ns + clock_step_ns * (row.tick >= tick))
         for row in record.rows
     ]
-
-
-def list_failed_checks(record):
-    return {violation.check for violation in check_record(record).violations}
 
 
 STANDBY_WITH_WRONG_HASH = make_row(TICK_COUNT - 1, "left")._replace(
@@ -279,6 +276,7 @@ def test_every_check_is_documented_and_has_a_corruption():
         for path in directory.glob("checker/*.py")
         for check in re.findall(r'Violation\(\s*"(\w+)"', path.read_text())
     }
-    corrupted_checks = {check for check, _ in SAFETY_CORRUPTIONS + TIMING_CORRUPTIONS}
+    corruptions = SAFETY_CORRUPTIONS + TIMING_CORRUPTIONS + LIST_CORRUPTIONS
+    corrupted_checks = {check for check, _ in corruptions}
     documented_names = set(re.findall(r"`(\w+)`", (directory / "PROMISES.md").read_text()))
     assert checks and checks <= corrupted_checks <= documented_names

@@ -1,21 +1,10 @@
 """Other rigs, scheduling, cancels and a seeded mix of faults."""
 
-import random
 import time
-from contextlib import ExitStack
 
 import pytest
 
 from harness import faults
-
-NODE_FAULTS = (
-    faults.kill_nodes,
-    faults.erase_nodes,
-    faults.pause_nodes,
-    faults.isolate_nodes,
-    faults.drop_incoming_packets,
-    faults.drop_outgoing_packets,
-)
 
 
 @pytest.mark.parametrize(
@@ -67,23 +56,5 @@ def test_cancel_survives_the_loss_of_leader_and_sink(show):
 
 @pytest.mark.parametrize("seed", [1, 2])
 def test_random_fault_mix(show, scale, seed):
-    """Each step has faults on up to two voters, on one player of two surfaces, and on the sink."""
-    cluster, generator = show.cluster, random.Random(seed)
-    for _ in range(scale.random_fault_count):
-        cluster.wait_for_redundancy()
-        voters = cluster.list_voters_leader_first()
-        names = list(dict.fromkeys(generator.choices(voters, weights=[4, 1, 1, 1, 1], k=2)))
-        for surface in generator.sample(cluster.surfaces, 2):
-            role = generator.choice(["on_air", "on_air", "standby"])
-            names.append(cluster.wait_for_standby(surface)[role])
-        steps = [(generator.choice(NODE_FAULTS), name) for name in names]
-        if generator.random() < 0.25:
-            steps.append((faults.kill_nodes, "sink"))
-        generator.shuffle(steps)
-        with ExitStack() as active_faults:
-            for inject_fault, name in steps:
-                print(f"{time.monotonic_ns()} ns: {inject_fault.__name__} {name}")
-                active_faults.enter_context(inject_fault(show, [name]))
-                active_faults.callback(time.sleep, generator.uniform(0, 0.05))
-                time.sleep(generator.uniform(0, 0.1))
+    faults.inject_random_faults(show, seed, scale.random_fault_count)
     show.check_promises()

@@ -14,7 +14,9 @@ from harness.cluster import run_cuelock
 from harness.protocols import (
     HOUR_FRAMES,
     LOOPBACK_BROADCAST,
+    RATE_CODE,
     SAMPLE_RATE,
+    encode_artnet,
     encode_ltc,
     get_label,
     iterate_in_real_time,
@@ -22,7 +24,6 @@ from harness.protocols import (
 )
 
 FRAME_S = 1 / 25
-RATE_CODE = 1
 
 
 def make_show(trigger_frames):
@@ -41,7 +42,7 @@ def make_reader(protocol, voter="voter-0"):
 
 
 def send_artnet(frame):
-    packet = b"Art-Net\0\x00\x97\x00\x0e\0\0" + bytes([*get_label(frame), RATE_CODE])
+    packet = encode_artnet(frame)
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         sender.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
         sender.sendto(packet, (LOOPBACK_BROADCAST, 6454))

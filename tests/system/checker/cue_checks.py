@@ -4,7 +4,7 @@ from bisect import bisect_right
 from collections import Counter
 
 from .playback import quantize_opacity
-from .record import Violation
+from .record import Violation, get_operation
 
 # A voter's estimate of the show clock can be on the other side of a frame boundary.
 CLOCK_TOLERANCE_FRAMES = 1
@@ -17,6 +17,9 @@ REFUSAL_FINALITY = {
     "media_missing": True,
     "unknown_asset": True,
     "media_switch_refused": True,
+    "end_of_list": True,
+    "duplicate_go": True,
+    "earlier_go_refused": True,
     "manifest_missing": False,
     "no_quorum": False,
     "sink_unavailable": False,
@@ -36,11 +39,11 @@ def normalize_actions(actions):
 
 
 def find_acknowledged_cues(record):
-    """Returns one acknowledgement for each request id of a cue or an activation."""
+    """Returns one acknowledgement for each request id of a cue, activation or command."""
     return {
         attempt.request_id: attempt.reply
         for attempt in record.attempts
-        if attempt.status == "acknowledged" and attempt.is_cue_or_activation
+        if attempt.status == "acknowledged" and attempt.is_exportable
     }
 
 
@@ -56,14 +59,27 @@ def check_evidence(record, ticks):
         yield Violation("last_cue_not_presented", f"frame {last_frame} on {missing_surfaces}")
 
 
+def find_cancelled_ids(record, released):
+    """Returns the targets of cancels, and the requests that were still scheduled at a panic."""
+    panics = [cue for cue in record.cues if get_operation(cue).get("verb") == "panic"]
+    return {attempt.request.get("target_request_id") for attempt in released} | {
+        attempt.request_id
+        for attempt in released
+        if attempt.is_exportable
+        for panic in panics
+        if attempt.reply["log_index"] < panic["log_index"]
+        and attempt.reply["assigned_frame"] > panic["assigned_frame"]
+    }
+
+
 def check_released_cues(record, _ticks):
     exported = {cue["request_id"]: cue for cue in record.cues}
     released = [attempt for attempt in record.attempts if attempt.is_released]
-    cancelled_ids = {attempt.request.get("target_request_id") for attempt in released}
+    cancelled_ids = find_cancelled_ids(record, released)
     for request_id in cancelled_ids & exported.keys():
         yield Violation("cancelled_cue_ran", request_id)
     for attempt in released:
-        if not attempt.is_cue_or_activation or attempt.request_id in cancelled_ids:
+        if not attempt.is_exportable or attempt.request_id in cancelled_ids:
             continue
         cue = exported.get(attempt.request_id)
         if cue is None:
@@ -79,15 +95,23 @@ def check_majority(record, _ticks):
             yield Violation("cue_not_on_majority", f"{request_id} is only on {voters}")
 
 
+def get_verb_and_list(operation):
+    return operation.get("verb"), operation.get("list")
+
+
 def check_exported_cues(record, _ticks):
     for request_id, run_count in Counter(cue["request_id"] for cue in record.cues).items():
         if run_count > 1:
             yield Violation("cue_ran_twice", request_id)
     groups = record.group_attempts()
+    unanswered = [get_verb_and_list(attempt.operation) for attempt in record.unanswered_attempts]
     for cue in record.cues:
         attempts = groups.get(cue["request_id"])
         if not attempts:
-            yield Violation("unsent_cue_ran", str(cue))
+            if (command := get_verb_and_list(get_operation(cue))) in unanswered:
+                unanswered.remove(command)
+            else:
+                yield Violation("unsent_cue_ran", str(cue))
             continue
         refusals = [attempt for attempt in attempts if attempt.status == "refused"]
         if len(refusals) == len(attempts) or any(refusal.is_final for refusal in refusals):

@@ -48,7 +48,8 @@ def find_revocable_intervals(record):
 
 
 def check_content(record, ticks):
-    playback = Playback(record.cues, record.media_versions, record.initial_version)
+    lines = record.cues + record.generated_lines
+    playback = Playback(lines, record.media_versions, record.initial_version)
     revocable_intervals = find_revocable_intervals(record)
     for tick in sorted(ticks, key=lambda tick: tick.number):
         playback.advance_to_frame(tick.number)

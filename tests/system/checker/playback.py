@@ -45,15 +45,22 @@ class Layer:
     fade_to: int = FULL_OPACITY
     fade_start_frame: int = 0
     fade_duration_frames: int = 0
+    is_suspended: bool = False
+    is_fade_suspended: bool = False
 
     def get_position(self, frame):
-        position = self.anchor_position + (frame - self.anchor_frame if self.is_running else 0)
+        position = self.anchor_position
+        if self.is_running and not self.is_suspended:
+            position += max(0, frame - self.anchor_frame)
         if self.is_looping:
             return position % self.frame_count
         return min(position, self.frame_count - 1)
 
+    def count_fade_frames(self, frame):
+        return 0 if self.is_fade_suspended else max(0, frame - self.fade_start_frame)
+
     def get_opacity(self, frame):
-        elapsed_frames = frame - self.fade_start_frame
+        elapsed_frames = self.count_fade_frames(frame)
         if elapsed_frames >= self.fade_duration_frames:
             return self.fade_to
         change = abs(self.fade_to - self.fade_from) * elapsed_frames // self.fade_duration_frames
@@ -65,21 +72,32 @@ class Layer:
             self.fade_to = quantize_opacity(action["opacity"])
             self.fade_start_frame = frame
             self.fade_duration_frames = action["duration_frames"]
+            self.is_fade_suspended = False
         elif action["type"] == "seek":
             self.anchor_position, self.anchor_frame = action["position_frames"], frame
         else:
             self.anchor_position, self.anchor_frame = self.get_position(frame), frame
             self.is_running = {"pause": False, "resume": True}[action["type"]]
 
+    def set_suspension(self, is_suspended, frame):
+        if self.is_suspended != is_suspended:
+            self.anchor_position, self.anchor_frame = self.get_position(frame), frame
+        if self.is_fade_suspended != is_suspended:
+            self.fade_from = self.get_opacity(frame)
+            self.fade_duration_frames -= self.count_fade_frames(frame)
+            self.fade_start_frame = frame
+        self.is_suspended = self.is_fade_suspended = is_suspended
+
 
 class Playback:
-    """Evaluates exported cues and activations at non-decreasing show frames."""
+    """Evaluates the lines of `cuelock export cues --transport` at non-decreasing show frames."""
 
     def __init__(self, cues, media_versions, initial_version):
         self._cues = sorted(cues, key=lambda cue: (cue["assigned_frame"], cue["log_index"]))
         self._next_cue_index = 0
         self._media_versions = media_versions
         self._layers = defaultdict(dict)
+        self._levels = {}
         self._frame = 0
         self.cue_sequence = 0
         self._switch_media(initial_version, 0)
@@ -94,15 +112,20 @@ class Playback:
             if "media_version" in cue:
                 self._switch_media(cue["media_version"], cue["assigned_frame"])
                 continue
+            if "operations" in cue:
+                for operation in cue["operations"]:
+                    self._apply_operation(operation, cue["assigned_frame"])
+                continue
             for action in cue["actions"]:
                 for surface in action["surfaces"]:
-                    self._apply_action(self._layers[surface], action, cue["assigned_frame"])
+                    self._apply_action(surface, action, cue["assigned_frame"])
             self.cue_sequence += 1
 
     def compute_content_hash(self, surface):
         integers = []
         for layer_number, layer in sorted(self._layers[surface].items()):
-            opacity = layer.get_opacity(self._frame)
+            level = self._levels.get((surface, layer_number), FULL_OPACITY)
+            opacity = layer.get_opacity(self._frame) * level // FULL_OPACITY
             if opacity > 0:
                 position = layer.get_position(self._frame)
                 media_hash = self._media_hashes[layer.asset][position]
@@ -120,8 +143,41 @@ class Playback:
                 if layer.frame_count == 0:
                     del layers[layer_number]
 
-    def _apply_action(self, layers, action, frame):
-        if action["type"] == "play":
+    def _apply_operation(self, operation, frame):
+        verb = operation.get("verb")
+        if verb in ("stop", "panic"):
+            self._layers.clear()
+        if verb in ("pause", "resume"):
+            for layers in self._layers.values():
+                for layer in layers.values():
+                    layer.set_suspension(verb == "pause", frame)
+        for state in operation.get("layers", []):
+            for surface in state["surfaces"]:
+                self._restore_layer(self._layers[surface], state)
+
+    def _restore_layer(self, layers, state):
+        layers.pop(state["layer"], None)
+        if "asset" in state:
+            layers[state["layer"]] = Layer(
+                asset=state["asset"],
+                frame_count=len(self._media_hashes[state["asset"]]),
+                is_looping=state["loop"],
+                anchor_frame=state["at_frame"],
+                anchor_position=state["position_frames"],
+                is_running=not state["paused"],
+                fade_from=state["fade"]["from"],
+                fade_to=state["fade"]["to"],
+                fade_start_frame=state["fade"]["at_frame"],
+                fade_duration_frames=state["fade"]["duration_frames"],
+                is_suspended=state["suspended"],
+                is_fade_suspended=state["fade"]["suspended"],
+            )
+
+    def _apply_action(self, surface, action, frame):
+        layers = self._layers[surface]
+        if action["type"] == "level":
+            self._levels[surface, action["layer"]] = quantize_opacity(action["level"])
+        elif action["type"] == "play":
             if not self._media_hashes.get(action["asset"]):
                 return
             layers[action["layer"]] = Layer(

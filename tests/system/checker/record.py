@@ -5,6 +5,16 @@ from fractions import Fraction
 from typing import NamedTuple, Optional
 
 
+def get_operation(request_or_line):
+    """Returns the only operation of a transport command, or an empty one for anything else."""
+    (operation,) = request_or_line.get("operations", [{}])
+    return operation
+
+
+def has_level_action(line):
+    return any(action["type"] == "level" for action in line["actions"])
+
+
 class Violation(NamedTuple):
     check: str
     detail: str
@@ -22,6 +32,27 @@ class Row(NamedTuple):
     cue_sequence: Optional[int]
     content_hash: Optional[int]
     verdict: str
+    muted: bool = False
+
+
+class ListCue(NamedTuple):
+    number: str
+    actions: list
+    pre_wait_frames: int = 0
+    continuation: str = "none"
+    post_wait_frames: int = 0
+    # The timecode trigger, relative to the first frame that the source sent.
+    trigger_ns: Optional[int] = None
+
+
+class SinkCommand(NamedTuple):
+    """One attempt of a mute, restore, takeover or drain."""
+
+    verb: str
+    body: dict
+    sent_at_ns: int
+    replied_at_ns: int
+    is_acknowledged: bool
 
 
 @dataclass
@@ -39,8 +70,12 @@ class Attempt:
         return self.request["request_id"]
 
     @property
-    def is_cue_or_activation(self):
-        return "actions" in self.request or "media_version" in self.request
+    def is_exportable(self):
+        return any(key in self.request for key in ("actions", "media_version", "operations"))
+
+    @property
+    def operation(self):
+        return get_operation(self.request)
 
     @property
     def status(self):
@@ -99,7 +134,10 @@ class Record:
     min_acknowledged_count: int
     max_takeover_blank_ticks: int = 2
     attempts: list = field(default_factory=list)
+    # The exported cues, activations and transport commands of clients.
     cues: list = field(default_factory=list)
+    # The other exported lines: the steps of commands, timecode anchors and fader levels.
+    generated_lines: list = field(default_factory=list)
     rows: list = field(default_factory=list)
     # For each voter, the request ids in its cue log file.
     stored_ids: dict = field(default_factory=dict)
@@ -108,6 +146,18 @@ class Record:
     outages: list = field(default_factory=list)
     # Disjoint (start_ns, end_ns) pairs in ascending order.
     stalls: list = field(default_factory=list)
+    # The loaded show: the `ListCue`s of each list, and the consoles of its only console group.
+    cue_lists: dict = field(default_factory=dict)
+    console_group: list = field(default_factory=list)
+    # For each tuple of consoles, the minimum number of acknowledged transport commands.
+    min_command_counts: dict = field(default_factory=dict)
+    # OSC attempts without a reply. Their request ids are unknown.
+    unanswered_attempts: list = field(default_factory=list)
+    sink_commands: list = field(default_factory=list)
+    # For each layer, the levels (0 to 65535) that its fader sent for all surfaces, in order.
+    sent_levels: dict = field(default_factory=dict)
+    # The (start_ns, end_ns) of uninterrupted timecode.
+    timecode_interval: Optional[tuple] = None
 
     @property
     def frame_ns(self):
@@ -116,6 +166,10 @@ class Record:
     @property
     def initial_version(self):
         return next(iter(self.media_versions))
+
+    @property
+    def list_cue_lines(self):
+        return [line for line in self.generated_lines if "cue_number" in line]
 
     def group_attempts(self):
         """Returns the attempts of each request id in the order sent."""

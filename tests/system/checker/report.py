@@ -6,7 +6,10 @@ from dataclasses import dataclass
 from .continuity import analyze_continuity
 from .cue_checks import CUE_CHECKS, find_acknowledged_cues
 from .frame_checks import FRAME_CHECKS
+from .input_checks import INPUT_CHECKS
+from .list_checks import LIST_CHECKS
 from .media_checks import MEDIA_CHECKS
+from .sink_checks import SINK_CHECKS
 from .ticks import build_ticks
 
 MAX_EXAMPLE_COUNT = 3
@@ -33,7 +36,7 @@ class Report:
 def check_record(record):
     ticks = build_ticks(record)
     continuity = analyze_continuity(record, ticks)
-    checks = CUE_CHECKS + FRAME_CHECKS + MEDIA_CHECKS
+    checks = CUE_CHECKS + FRAME_CHECKS + MEDIA_CHECKS + LIST_CHECKS + INPUT_CHECKS + SINK_CHECKS
     violations = [item for check in checks for item in check(record, ticks)]
     deferrals = [
         reply["assigned_frame"] - reply["requested_frame"]
@@ -46,6 +49,7 @@ def check_record(record):
     }
     totals = Counter(
         acknowledged=len(deferrals),
+        list_cues=len(record.list_cue_lines),
         deferred=sum(deferral > 0 for deferral in deferrals),
         refused=len(refused_ids),
         ticks=len(ticks),

@@ -62,6 +62,9 @@ class Cluster:
     def get_hosts(self, names):
         return [self.nodes[name]["host"] for name in names]
 
+    def get_osc_address(self, voter="voter-0"):
+        return self.nodes[voter]["host"], self.nodes[voter]["osc_port"]
+
     def get_players(self, surface):
         return [name for name in self.players if self.nodes[name]["surface"] == surface]
 

@@ -9,12 +9,14 @@ import time
 from checker.record import Attempt
 
 # Also finds the ids in a cue log file, where Protocol Buffers store strings verbatim.
-REQUEST_ID_PATTERN = re.compile(rb"console\d-\d{7}")
+REQUEST_ID_PATTERN = re.compile(rb"console\d+-\d{7}|osc-[0-9a-f]+-\d+")
 
 
 def get_request_path(request):
     if "target_request_id" in request:
         return "/v1/cancel"
+    if "operations" in request:
+        return "/v1/transport"
     if "media_version" in request:
         return "/v1/media"
     return "/v1/service" if "in_service" in request else "/v1/cues"

@@ -1,9 +1,11 @@
 """Faults of a show's nodes, as context managers that undo the fault on exit."""
 
 import errno
+import random
 import shutil
 import signal
-from contextlib import contextmanager
+import time
+from contextlib import ExitStack, contextmanager
 
 from . import namespace, network
 from .cluster import TMPFS_BYTES
@@ -79,3 +81,35 @@ def fill_disk(show, name):
     yield
     namespace.resize_tmpfs(directory, TMPFS_BYTES)
     filler_path.unlink()
+
+
+NODE_FAULTS = (
+    kill_nodes,
+    erase_nodes,
+    pause_nodes,
+    isolate_nodes,
+    drop_incoming_packets,
+    drop_outgoing_packets,
+)
+
+
+def inject_random_faults(show, seed, step_count):
+    """Each step has faults on up to two voters, on one player of two surfaces, and on the sink."""
+    cluster, generator = show.cluster, random.Random(seed)
+    for _ in range(step_count):
+        cluster.wait_for_redundancy()
+        voters = cluster.list_voters_leader_first()
+        names = list(dict.fromkeys(generator.choices(voters, weights=[4, 1, 1, 1, 1], k=2)))
+        for surface in generator.sample(cluster.surfaces, 2):
+            role = generator.choice(["on_air", "on_air", "standby"])
+            names.append(cluster.wait_for_standby(surface)[role])
+        steps = [(generator.choice(NODE_FAULTS), name) for name in names]
+        if generator.random() < 0.25:
+            steps.append((kill_nodes, "sink"))
+        generator.shuffle(steps)
+        with ExitStack() as active_faults:
+            for inject_fault, name in steps:
+                print(f"{time.monotonic_ns()} ns: {inject_fault.__name__} {name}")
+                active_faults.enter_context(inject_fault(show, [name]))
+                active_faults.callback(time.sleep, generator.uniform(0, 0.05))
+                time.sleep(generator.uniform(0, 0.1))

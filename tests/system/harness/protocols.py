@@ -11,6 +11,8 @@ from .waiting import HANG_TIMEOUT_S, wait_until
 
 SECONDS_FROM_1900_TO_1970 = 2_208_988_800
 HOUR_FRAMES = 3600 * 25
+# 25 fps, in MTC and Art-Net.
+RATE_CODE = 1
 SAMPLE_RATE = 48000
 LOOPBACK_BROADCAST = "127.255.255.255"
 
@@ -50,6 +52,10 @@ def decode_osc(packet):
 def get_label(frame):
     """Returns frames, seconds, minutes and hours, at 25 fps."""
     return frame % 25, frame // 25 % 60, frame // 1500 % 60, frame // HOUR_FRAMES
+
+
+def encode_artnet(frame):
+    return b"Art-Net\0\x00\x97\x00\x0e\0\0" + bytes([*get_label(frame), RATE_CODE])
 
 
 def encode_ltc(first_frame, frame_count):
@@ -106,9 +112,6 @@ class ControlledCluster(Cluster):
             assert http_status == 200, result
             for voter in self.voters:
                 self.wait_for_status(lambda status: status["show"]["name"] == "test", "show", voter)
-
-    def get_osc_address(self, voter="voter-0"):
-        return self.nodes[voter]["host"], self.nodes[voter]["osc_port"]
 
     def connect_osc(self, voter="voter-0", source_host="127.0.0.1"):
         """Returns a UDP client that gets a reply to every command."""

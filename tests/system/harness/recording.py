@@ -8,7 +8,7 @@ from dataclasses import asdict
 from fractions import Fraction
 
 from checker.playback import hash_media_blocks
-from checker.record import Record, Row
+from checker.record import Record, Row, get_operation, has_level_action
 
 from .cluster import run_cuelock
 from .console import REQUEST_ID_PATTERN
@@ -35,14 +35,14 @@ def create_record(cluster):
 
 def parse_row(fields):
     tick, presented_at_ns, surface, node, *integers, content_hash, verdict, muted = fields
-    assert muted == "0", f"muted is {muted!r} in row {fields}"
+    assert muted in ("0", "1"), f"muted is {muted!r} in row {fields}"
     if verdict == "blank":
         assert not any([node, *integers, content_hash]), f"blank row {fields} has record fields"
         record_fields = [None] * 5
     else:
         record_fields = [sys.intern(node), *map(int, integers), int(content_hash, 16)]
     surface, verdict = sys.intern(surface), sys.intern(verdict)
-    return Row(int(tick), int(presented_at_ns), surface, *record_fields, verdict)
+    return Row(int(tick), int(presented_at_ns), surface, *record_fields, verdict, muted == "1")
 
 
 def restore_frame_logs(cluster, earlier_paths):
@@ -53,12 +53,26 @@ def restore_frame_logs(cluster, earlier_paths):
         path.rename(directory / f"{number:08}.frames")
 
 
+def is_generated_line(line, command_indexes):
+    if "operations" in line:
+        return "anchor" in get_operation(line)
+    return has_level_action(line) or line["log_index"] in command_indexes
+
+
 def read_exports(cluster, record):
-    cue_lines = run_cuelock("export", "cues", cluster.directory).stdout.splitlines()
-    record.cues = [json.loads(line) for line in cue_lines]
+    output = run_cuelock("export", "cues", cluster.directory, "--transport").stdout
+    lines = [{"actions": []} | json.loads(text) for text in output.splitlines()]
+    plain_texts = run_cuelock("export", "cues", cluster.directory).stdout.splitlines()
+    expected_lines = [line for line in lines if "operations" not in line]
+    expected_lines.sort(key=lambda line: line["log_index"])
+    assert list(map(json.loads, plain_texts)) == expected_lines, "--transport changes the cue lines"
+    command_indexes = {line["log_index"] for line in lines if "operations" in line}
+    for line in lines:
+        is_generated = is_generated_line(line, command_indexes)
+        (record.generated_lines if is_generated else record.cues).append(line)
     reader = csv.reader(run_cuelock("export", "frames", cluster.directory).stdout.splitlines())
     header = next(reader)
-    assert header == [*Row._fields, "muted"], f"unexpected CSV header {header}"
+    assert header == list(Row._fields), f"unexpected CSV header {header}"
     record.rows = [parse_row(fields) for fields in reader]
     for voter in cluster.voters:
         paths = sorted((cluster.get_data_directory(voter) / "cues").glob("*.log"))
@@ -72,8 +86,11 @@ def write_json_lines(path, objects):
 
 
 def write_verifier_inputs(cluster, record):
-    history = [{"format": "cuelock-history", "version": 1, "complete": True}]
-    for attempt in record.attempts:
+    # The history format has no transport commands.
+    attempts = [attempt for attempt in record.attempts if not attempt.operation]
+    is_complete = len(attempts) == len(record.attempts)
+    history = [{"format": "cuelock-history", "version": 1, "complete": is_complete}]
+    for attempt in attempts:
         line = {"type": "attempt", **vars(attempt)}
         if attempt.reply is None:
             del line["reply"], line["replied_at_ns"]

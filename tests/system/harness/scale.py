@@ -12,6 +12,8 @@ class Scale:
     outage_s: int
     repeat_count: int
     random_fault_count: int
+    # Acknowledged transport commands of each console.
+    min_command_count: int
 
 
 DEFAULT_SCALE = Scale(
@@ -20,7 +22,13 @@ DEFAULT_SCALE = Scale(
     outage_s=2,
     repeat_count=1,
     random_fault_count=12,
+    min_command_count=20,
 )
 FULL_SCALE = Scale(
-    surface_count=48, takeover_count=167, outage_s=60, repeat_count=5, random_fault_count=100
+    surface_count=48,
+    takeover_count=167,
+    outage_s=60,
+    repeat_count=5,
+    random_fault_count=100,
+    min_command_count=200,
 )
