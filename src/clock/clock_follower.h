@@ -26,6 +26,9 @@ class ClockFollower {
   [[nodiscard]] const ClockEstimator* get_estimate() const {
     return estimate_ ? &*estimate_ : nullptr;
   }
+  [[nodiscard]] std::optional<ShowTime> get_show_time(LocalTime time) const {
+    return estimate_ ? std::optional(estimate_->to_show_time(time)) : std::nullopt;
+  }
   [[nodiscard]] std::optional<ShowFrame> get_frame_at(LocalTime time) const;
   [[nodiscard]] const ClockBound& get_bound() const { return bound_; }
   /// The current error bound of the estimate.

@@ -180,6 +180,7 @@ enum class SinkVerb : std::uint8_t {
   kTakeOver,  ///< Puts `player` on air on the next tick.
   kDrain,     ///< Sets SurfaceStatus::drained to `player`, until the sink restarts.
   kUndrain,
+  kInheritMute,  ///< Mutes a sink that has no marker and has had no command, as the last one was.
 };
 
 /// An operator's command that bypasses the log. A voter repeats it until it is answered.
@@ -187,6 +188,8 @@ struct SinkCommand {
   SinkVerb verb = SinkVerb::kMute;
   NodeId player;
   std::int64_t sequence = 0;
+  /// A mute or restore does not override one that was issued later.
+  std::optional<ShowTime> issued_at;
 };
 
 struct SinkCommandReply {

@@ -90,6 +90,8 @@ void Sequencer::stamp_requests(const ForwardedRequests& requests, const StampInp
     payloads.remove_prefix(size);
     if (ledger_.find_record(hash_bytes_wide(request.request_id), requests.scope) != nullptr)
       continue;
+    if (std::holds_alternative<ShowPart>(request.command))
+      show_part_index_ = store_.get_log().get_last_index() + 1;
     auto operation = stamp_request(std::move(request), requests.received_frame, inputs);
     const auto* refused = std::get_if<RefusedRequest>(&operation);
     // A refusal is final, so it must not rest on reports that have merely not arrived yet.
@@ -160,6 +162,11 @@ void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters) {
   if (!is_accepting()) queued_requests_.clear();
   if (is_batch_due(commit_index)) stamp_batch();
   if (is_round_open()) check_unreleased_requests();
+  // The sink stores each release in one write. A Reschedule keeps a whole show from joining the
+  // next.
+  if (is_round_open() && show_part_index_ > release_index_ &&
+      request_.reschedule_index <= release_index_ && ledger_.get_state().undecided.empty())
+    start_round();
   if (is_round_open()) {
     const auto after =
         std::max(std::exchange(scanned_index_, commit_index), request_.reschedule_index - 1);

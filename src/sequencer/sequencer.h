@@ -58,6 +58,7 @@ class Sequencer {
   LogIndex release_index_;
   /// `request_.limit` reflects the committed entries up to here.
   LogIndex scanned_index_;
+  LogIndex show_part_index_;
   int miss_count_ = 0;
 
   std::int64_t report_sequence_ = 0;

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kRestartWarmUpTimeout = 50ms;
 constexpr Duration kColdWarmUpTimeout = 2s;
 
+constexpr Duration kMaxVoterClockError = 50ms;
 constexpr Duration kStatusInterval = 100ms;
 /// When lost releases and records are repaired, as percentages of the render window before the
 /// deadline. Players that share a host render in its first half.
@@ -93,16 +94,26 @@ void Sink::handle_update(const Origin& origin, const FeedUpdate& update) {
 void Sink::handle_command(const Origin& origin, const SinkCommand& command) {
   auto& reply = command_replies_[origin.incarnation];
   if (command.sequence > reply.sequence)
-    reply = {origin.incarnation, command.sequence, execute_command(command.verb, command.player)};
+    reply = {origin.incarnation, command.sequence,
+             execute_command(command.verb, command.player, command.issued_at)};
   context_.send_message(origin.node, reply);
 }
 
-bool Sink::execute_command(SinkVerb verb, NodeId player) {
+void Sink::change_mute(bool muted, std::optional<ShowTime> issued_at) {
+  if (!issued_at) issued_at = clock_.is_running() ? clock_.to_show_time(context_.now) : mute_time_;
+  if (*issued_at + kMaxVoterClockError < mute_time_) return;
+  mute_time_ = *issued_at;
+  knows_mute_ = true;
+  context_.record_event(muted ? "muted" : "restored");
+  store_.set_mute(muted ? MuteState::kRequested : MuteState::kOff);
+}
+
+bool Sink::execute_command(SinkVerb verb, NodeId player, std::optional<ShowTime> issued_at) {
   bool executed = true;
   if (verb == SinkVerb::kMute || verb == SinkVerb::kRestore) {
-    context_.record_event(verb == SinkVerb::kMute ? "muted" : "restored");
-    mute_commanded_ = true;
-    store_.set_mute(verb == SinkVerb::kMute ? MuteState::kRequested : MuteState::kOff);
+    change_mute(verb == SinkVerb::kMute, issued_at);
+  } else if (verb == SinkVerb::kInheritMute) {
+    if (!knows_mute_) change_mute(true, ShowTime());
   } else {
     executed = switcher_.execute_command(verb, player);
   }

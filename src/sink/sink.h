@@ -27,7 +27,7 @@ class Sink final : public Node {
   void poll() override;
 
   /// Takes effect on the next tick. Returns false if the player of a kTakeOver could not take over.
-  bool execute_command(SinkVerb verb, NodeId player = {});
+  bool execute_command(SinkVerb verb, NodeId player = {}, std::optional<ShowTime> issued_at = {});
   [[nodiscard]] ClusterStatus get_status() const;
 
  private:
@@ -36,6 +36,8 @@ class Sink final : public Node {
 
   void handle_command(const Origin& origin, const SinkCommand& command);
   void handle_update(const Origin& origin, const FeedUpdate& update);
+
+  void change_mute(bool muted, std::optional<ShowTime> issued_at);
 
   void start_ticks();
   void follow_log();
@@ -71,6 +73,8 @@ class Sink final : public Node {
   OutputStage outputs_{context_.rig};
   /// The last command of each voter process, so that a delayed copy is not executed again.
   std::map<Incarnation, SinkCommandReply> command_replies_;
+  bool knows_mute_ = store_.get_marked_tick().has_value();
+  ShowTime mute_time_;
   std::optional<Duration> release_margin_;
   std::vector<SurfaceStatus> reported_statuses_;
 

@@ -10,6 +10,7 @@ std::optional<Declaration> RequestQueue::read_entry(const Log& log, LogIndex ind
     requests_.push_back({{{entry.cue_frame, index}, entry.term, entry.payload}, index});
     return std::nullopt;
   }
+  if (!affects_timeline(entry)) return std::nullopt;
   auto operation = decode_entry(entry);
   if (const auto* reschedule = std::get_if<Reschedule>(&operation)) {
     apply_reschedule(*reschedule, index);

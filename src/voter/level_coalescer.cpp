@@ -2,12 +2,18 @@
 
 namespace cuelock {
 
+namespace {
+
+constexpr Duration kRetryTime = 2s;
+
+}  // namespace
+
 void LevelCoalescer::set_level(const Action& action) {
-  for (auto& older : pending_) {
+  for (auto& [older, time, sent] : pending_) {
     if (older.layer == action.layer) older.surfaces = older.surfaces - action.surfaces;
   }
-  std::erase_if(pending_, [](const Action& older) { return older.surfaces.empty(); });
-  pending_.push_back(action);
+  std::erase_if(pending_, [](const Level& older) { return older.action.surfaces.empty(); });
+  pending_.push_back({action, context_.now});
 }
 
 std::optional<Request> LevelCoalescer::take_request() {
@@ -16,18 +22,25 @@ std::optional<Request> LevelCoalescer::take_request() {
       !context_.check_interval(next_request_time_, frame_rate.get_period()))
     return std::nullopt;
   in_flight_ = true;
-  const auto end =
-      pending_.begin() + static_cast<std::ptrdiff_t>(std::min(pending_.size(), kMaxActionCount));
+  Cue cue;
+  for (auto& level : std::span(pending_).first(std::min(pending_.size(), kMaxActionCount))) {
+    cue.actions.push_back(level.action);
+    level.sent = true;
+  }
   Request request{fmt::format("faders-{:016x}-{}", context_.incarnation.value, ++request_count_),
-                  "faders", Cue{{pending_.begin(), end}}};
+                  "faders", std::move(cue)};
   // The cue can no longer run when its attempt times out.
   request.max_delay_frames = frame_rate.count_frames(kRequestTimeout / 2);
-  pending_.erase(pending_.begin(), end);
   return request;
 }
 
-void LevelCoalescer::finish_request() {
+void LevelCoalescer::finish_request(bool succeeded) {
   in_flight_ = false;
+  const auto finished_count = std::erase_if(pending_, [&](const Level& level) {
+    return succeeded ? level.sent : context_.now - level.time > kRetryTime;
+  });
+  if (!succeeded && finished_count > 0) context_.record_event("fader_level_dropped");
+  for (auto& level : pending_) level.sent = false;
   if (!pending_.empty()) context_.wake_at(std::max(context_.now, next_request_time_));
 }
 

@@ -16,13 +16,19 @@ class LevelCoalescer {
   void set_level(const Action& action);
   /// The next cue, if one is due.
   [[nodiscard]] std::optional<Request> take_request();
-  /// Refused values are dropped: by the time of a retry, another voter may have set newer ones.
-  void finish_request();
+  /// Values that failed are sent again, but not for long: another voter may have set newer ones.
+  void finish_request(bool succeeded);
 
  private:
+  struct Level {
+    Action action;
+    LocalTime time;
+    bool sent = false;
+  };
+
   NodeContext& context_;
-  /// No two set the same layer of a surface.
-  std::vector<Action> pending_;
+  /// Oldest first. No two set the same layer of a surface.
+  std::vector<Level> pending_;
   bool in_flight_ = false;
   std::int64_t request_count_ = 0;
   LocalTime next_request_time_ = kDistantPast;

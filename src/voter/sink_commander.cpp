@@ -11,7 +11,9 @@ constexpr std::size_t kMaxQueueLength = 2 * kMaxSurfaceCount;
 
 void SinkCommander::submit_command(std::optional<AttemptId> attempt, SinkVerb verb, NodeId player) {
   if (queue_.size() < kMaxQueueLength) {
-    queue_.push_back({attempt, {verb, player, ++command_count_}, context_.now + kRequestTimeout});
+    queue_.push_back({attempt,
+                      {verb, player, ++command_count_, clock_.get_show_time(context_.now)},
+                      context_.now + kRequestTimeout});
   } else if (attempt) {
     replies_.push_back({*attempt, {ReplyStatus::kRefused, RefusalReason::kOverloaded}});
   }

@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "model/node.h"
+#include "clock/clock_follower.h"
 
 namespace cuelock {
 
@@ -12,8 +12,9 @@ namespace cuelock {
 class SinkCommander {
  public:
   /// Appends the answers to `replies`.
-  SinkCommander(NodeContext& context, std::vector<AttemptReply>& replies)
-      : context_(context), replies_(replies) {}
+  SinkCommander(NodeContext& context, const ClockFollower& clock,
+                std::vector<AttemptReply>& replies)
+      : context_(context), clock_(clock), replies_(replies) {}
 
   void submit_command(std::optional<AttemptId> attempt, SinkVerb verb, NodeId player = {});
   void receive_reply(const SinkCommandReply& reply);
@@ -32,6 +33,7 @@ class SinkCommander {
   void finish_command(Reply reply);
 
   NodeContext& context_;
+  const ClockFollower& clock_;
   std::vector<AttemptReply>& replies_;
   std::deque<QueuedCommand> queue_;
   std::int64_t command_count_ = 0;

@@ -40,7 +40,7 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
             context_.send_message(context_.rig.get_sink(), request);
           },
           [&](const ReleaseReport& report) { handle_release_report(origin, report); },
-          [&](const SinkStatus& status) { handle_sink_status(status); },
+          [&](const SinkStatus& status) { handle_sink_status(origin.incarnation, status); },
           [&](const FeedUpdate& update) { adopt_released_entries(update); },
           [&](const FetchRequest& request) { server_.serve_fetch(origin.node, request, release_); },
           [&](const MediaReport& report) { media_table_.merge_report(report); },
@@ -84,8 +84,12 @@ void Voter::handle_release_report(const Origin& origin, const ReleaseReport& rep
   }
 }
 
-void Voter::handle_sink_status(const SinkStatus& status) {
+void Voter::handle_sink_status(Incarnation sink, const SinkStatus& status) {
   if (is_sink_reachable() && status.sent_at < sink_status_.sent_at) return;
+  if (std::exchange(sink_incarnation_, sink) != sink && sink_status_.mute != MuteState::kOff &&
+      status.mute == MuteState::kOff && !status.presenting) {
+    commander_.submit_command(std::nullopt, SinkVerb::kInheritMute);
+  }
   sink_status_ = status;
   sink_status_time_ = context_.now;
   release_ = std::max(release_, status.release);
@@ -173,10 +177,12 @@ void Voter::poll_gateway() {
                      get_unavailability(), !raft_.get_leader() || !log_.contains(release_)});
   auto answers = gateway_.take_replies();
   for (const auto& answer : answers) commander_.observe_answer(answer);
-  if (std::erase_if(answers, [](const AttemptReply& answer) {
-        return answer.attempt == LevelCoalescer::kAttempt;
-      }) > 0)
-    levels_.finish_request();
+  if (const auto own = std::ranges::find(answers, LevelCoalescer::kAttempt, &AttemptReply::attempt);
+      own != answers.end()) {
+    // A cue that some surface did not confirm has run all the same.
+    levels_.finish_request(own->reply.assigned_frame > ShowFrame());
+    answers.erase(own);
+  }
   std::ranges::move(replies_, std::back_inserter(answers));
   replies_ = std::move(answers);
   for (auto& batch : requests) {
@@ -191,11 +197,6 @@ void Voter::poll_gateway() {
 void Voter::submit_request(AttemptId attempt, EncodedRequest request, LocalTime arrival) {
   if (request.is_panic) commander_.watch_panic(attempt, arrival);
   gateway_.submit_request(attempt, std::move(request), arrival, clock_.get_frame_at(arrival));
-}
-
-std::optional<ShowTime> Voter::get_show_time(LocalTime time) const {
-  const auto* estimate = clock_.get_estimate();
-  return estimate != nullptr ? std::optional(estimate->to_show_time(time)) : std::nullopt;
 }
 
 void Voter::submit_timecode(TimecodeReading reading, LocalTime frame_start) {

@@ -42,7 +42,9 @@ class Voter final : public Node {
 
   [[nodiscard]] ClusterStatus get_status() const;
   [[nodiscard]] std::optional<Duration> get_clock_error() const { return clock_.get_error(); }
-  [[nodiscard]] std::optional<ShowTime> get_show_time(LocalTime time) const;
+  [[nodiscard]] std::optional<ShowTime> get_show_time(LocalTime time) const {
+    return clock_.get_show_time(time);
+  }
   /// The loaded show; see ShowStatus::show.
   [[nodiscard]] std::shared_ptr<const Show> get_show() const;
   /// The last `max_count` final answers to requests from any voter, above the Reply::log_index
@@ -57,7 +59,7 @@ class Voter final : public Node {
 
  private:
   void handle_release_report(const Origin& origin, const ReleaseReport& report);
-  void handle_sink_status(const SinkStatus& status);
+  void handle_sink_status(Incarnation sink, const SinkStatus& status);
   void adopt_released_entries(const FeedUpdate& update);
   void publish_assignments();
   void drop_stale_sequencer();
@@ -86,7 +88,7 @@ class Voter final : public Node {
   std::optional<Sequencer> sequencer_;
   TimecodeTracker timecode_{context_};
   std::vector<AttemptReply> replies_;
-  SinkCommander commander_{context_, replies_};
+  SinkCommander commander_{context_, clock_, replies_};
   LevelCoalescer levels_{context_};
   OutputReport outputs_;
 
@@ -96,6 +98,7 @@ class Voter final : public Node {
   LogIndex assigned_index_;
 
   bool ledger_postponed_ = false;
+  Incarnation sink_incarnation_;
   LocalTime sink_status_time_ = kDistantPast;
   LocalTime next_fold_time_ = kDistantPast;
   LocalTime forced_until_ = kDistantPast;

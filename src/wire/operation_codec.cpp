@@ -28,6 +28,12 @@ LogEntry encode_entry(Term term, const Operation& operation) {
   return {term, is_timed(operation), SharedBytes(wire::encode_fields(operation))};
 }
 
+bool affects_timeline(const LogEntry& entry) {
+  protozero::pbf_reader reader(entry.payload.get_view().data(), entry.payload.size());
+  return entry.timed ||
+         (reader.next() && reader.tag() == boost::mp11::mp_find<Operation, Outcome>::value + 1);
+}
+
 Operation decode_entry(const LogEntry& entry) {
   Operation operation;
   CUELOCK_INVARIANT(!entry.is_projected_cue() &&

@@ -27,6 +27,9 @@ struct EncodedRequest {
 
 [[nodiscard]] LogEntry encode_entry(Term term, const Operation& operation);
 
+/// Whether the timeline reads `entry`. It does not decode it, which for a part of a show is slow.
+[[nodiscard]] bool affects_timeline(const LogEntry& entry);
+
 /// Entries come only from `encode_entry`, through authenticated datagrams and checksummed records,
 /// so a malformed one violates an invariant.
 [[nodiscard]] Operation decode_entry(const LogEntry& entry);

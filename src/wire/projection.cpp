@@ -12,7 +12,7 @@ namespace {
 /// and frame of the following entries. The others are an entry, followed by that many bytes.
 enum ItemType : std::uint8_t { kTerm, kFrame, kCue, kUntimedEntry, kTimedEntry, kItemTypeCount };
 
-/// A message is lost with any of its datagrams. Few surfaces come near this bound.
+/// A message is lost with any of its datagrams.
 constexpr std::size_t kMaxProjectionBytes = 16 * kDatagramPayloadBudget;
 /// Bounds the time for which a node projects before it reads its sockets again.
 constexpr std::int64_t kMaxEntryCount = 2048;
@@ -74,12 +74,15 @@ std::string project_actions(std::span<const Action> actions, SurfaceId surface) 
 }
 
 LogProjector::LogProjector(const Rig& rig, const Log& log, LogIndex after, LogIndex last)
-    : all_surfaces_(rig.get_all_surfaces()), previous_(log.get_position(after)), last_(previous_) {
+    : all_surfaces_(rig.get_all_surfaces()),
+      previous_(log.get_position(after)),
+      last_(previous_),
+      extra_bytes_(rig.surfaces.size()) {
   last = std::min(last, after + kMaxEntryCount);
   partial_cues_.reserve(last - after);
   partial_surfaces_.reserve(last - after);
   actions_.reserve(2 * (last - after));
-  while (last_.index < last && common_.size() + partial_byte_count_ < kMaxProjectionBytes) {
+  while (last_.index < last && common_.size() + max_extra_bytes_ < kMaxProjectionBytes) {
     const auto& entry = log.get_entry(++last_.index);
     if (std::exchange(last_.term, entry.term) != entry.term || common_.empty())
       append_item(common_, kTerm, entry.term.value);
@@ -93,15 +96,17 @@ void LogProjector::add_entry(const LogEntry& entry) {
     append_entry(common_, kCue, entry.payload.get_view());
     return;
   }
+  if (!affects_timeline(entry)) {
+    append_entry(common_, kUntimedEntry, {});
+    return;
+  }
   const auto operation = decode_entry(entry);
   const auto* stamped = std::get_if<StampedRequest>(&operation);
   if (const auto* cue = stamped != nullptr ? stamped->get_plain_cue() : nullptr) {
     select_frame(stamped->assigned_frame);
     add_cue(cue->actions);
   } else {
-    const bool is_needed = entry.timed || std::holds_alternative<Outcome>(operation);
-    append_entry(common_, entry.timed ? kTimedEntry : kUntimedEntry,
-                 is_needed ? entry.payload.get_view() : "");
+    append_entry(common_, entry.timed ? kTimedEntry : kUntimedEntry, entry.payload.get_view());
   }
 }
 
@@ -115,7 +120,9 @@ void LogProjector::add_cue(const std::vector<Action>& actions) {
       shared_actions += packed;
     } else {
       surfaces = surfaces | action.surfaces;
-      partial_byte_count_ += packed.size();
+      action.surfaces.visit_members([&](SurfaceId surface) {
+        max_extra_bytes_ = std::max(max_extra_bytes_, extra_bytes_[surface.value] += packed.size());
+      });
     }
   }
   const auto begin_offset = common_.size();

@@ -47,7 +47,9 @@ class LogProjector {
   std::vector<PartialCue> partial_cues_;
   std::vector<SurfaceSet> partial_surfaces_;  ///< Parallel to `partial_cues_`.
   std::vector<PackedAction> actions_;
-  std::size_t partial_byte_count_ = 0;
+  /// How much each surface's projection exceeds `common_`.
+  std::vector<std::size_t> extra_bytes_;
+  std::size_t max_extra_bytes_ = 0;
 };
 
 /// The entries of a projection.
