@@ -11,8 +11,11 @@ constexpr Duration kMinJump = 100ms;
 /// A source that stands this close to its rolling position has stopped, not located.
 constexpr Duration kMaxStopDistance = 300ms;
 /// In ShowCue::get_cost: what one anchor carries, and how far the anchors stay ahead.
-constexpr std::size_t kPageCost = 512;
+constexpr std::size_t kPageCost = 256;
 constexpr std::size_t kArmedCost = 2048;
+/// Every player decodes every page, so they are spaced unless the armed cues are about to run out.
+constexpr Duration kPageInterval = 50ms;
+constexpr Duration kMinArmedTime = 500ms;
 
 using Schedule = std::span<const TimedCue>;
 
@@ -35,6 +38,7 @@ struct ListChase {
   Schedule schedule;
   const TimecodeEstimate& source;
   const ShowInputs& inputs;
+  bool page_due = false;
   const std::optional<Anchor>& last = inputs.transport.get_list(list.name).anchor;
   FrameRate frame_rate = inputs.rig.frame_rate;
 
@@ -90,6 +94,7 @@ struct ListChase {
   }
 
   [[nodiscard]] bool needs_page(std::int64_t offset, std::int64_t end_offset) const {
+    if (!page_due && end_offset - offset > frame_rate.count_frames(kMinArmedTime)) return false;
     const auto end = find_offset(schedule, end_offset);
     return end != schedule.end() &&
            end->preceding_cost -
@@ -155,10 +160,12 @@ std::vector<ResolvedOperation> Chase::make_anchors(const TimecodeTracker& tracke
     if (source.state == TimecodeState::kLost) continue;
     const auto [entry, is_new] = schedules_.try_emplace(&list);
     if (is_new) entry->second = make_timecode_schedule(list, inputs.rig.frame_rate, inputs.media);
-    const ListChase chase{list, entry->second, source, inputs};
+    const ListChase chase{list, entry->second, source, inputs, frame >= next_page_frame_};
     if (const auto anchor = chase.choose_anchor(frame))
       operations.push_back(chase.make_operation(*anchor));
   }
+  if (!operations.empty())
+    next_page_frame_ = frame + inputs.rig.frame_rate.count_frames(kPageInterval);
   return operations;
 }
 

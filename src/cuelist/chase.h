@@ -19,6 +19,7 @@ class Chase {
   /// The timecode schedule of each list, and the show and media that they were made for.
   std::map<const CueList*, std::vector<TimedCue>> schedules_;
   std::pair<LogIndex, MediaVersion> schedules_key_;
+  ShowFrame next_page_frame_;
 };
 
 [[nodiscard]] bool is_rate_mismatch(TimecodeRate list_rate, TimecodeRate source_rate);

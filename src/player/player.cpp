@@ -11,6 +11,8 @@ namespace {
 
 /// A cue within this time is imminent: its first media frame is loaded before it is held.
 constexpr Duration kMediaHorizon = 500ms;
+/// Counts from the lead. A jump into dense timecode must not load half a second of media at once.
+constexpr Duration kStepHorizon = 80ms;
 /// In a denser sequence the horizon is shorter, so that the cache keeps room for the playing
 /// layers.
 constexpr std::size_t kMaxMediaNeedCount = 4 * kLayerCount;
@@ -157,8 +159,9 @@ LogPosition Player::find_held_position(ShowFrame frame) {
   if (!record_) return release_;
   if (const std::pair key(log_.get_last_position(), frame);
       std::exchange(media_needs_key_, key) != key) {
-    media_needs_ =
-        timeline_.list_media_needs(frame + context_.rig.frame_rate.count_frames(kMediaHorizon));
+    media_needs_ = timeline_.list_media_needs(
+        frame + context_.rig.frame_rate.count_frames(kMediaHorizon),
+        frame + context_.rig.lead_frames + context_.rig.frame_rate.count_frames(kStepHorizon));
     media_needs_.resize(std::min(media_needs_.size(), kMaxMediaNeedCount));
   }
   std::erase_if(media_needs_,

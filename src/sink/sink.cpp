@@ -100,9 +100,11 @@ void Sink::handle_command(const Origin& origin, const SinkCommand& command) {
 }
 
 void Sink::change_mute(bool muted, std::optional<ShowTime> issued_at) {
-  if (!issued_at) issued_at = clock_.is_running() ? clock_.to_show_time(context_.now) : mute_time_;
+  // The time of a voter that is still in an earlier era says nothing about the order.
+  if (!issued_at || *issued_at < clock_.get_bound().era)
+    issued_at = clock_.is_running() ? clock_.to_show_time(context_.now) : mute_time_;
   if (*issued_at + kMaxVoterClockError < mute_time_) return;
-  mute_time_ = *issued_at;
+  if (clock_.is_running()) mute_time_ = std::min(*issued_at, clock_.to_show_time(context_.now));
   knows_mute_ = true;
   context_.record_event(muted ? "muted" : "restored");
   store_.set_mute(muted ? MuteState::kRequested : MuteState::kOff);
@@ -113,7 +115,7 @@ bool Sink::execute_command(SinkVerb verb, NodeId player, std::optional<ShowTime>
   if (verb == SinkVerb::kMute || verb == SinkVerb::kRestore) {
     change_mute(verb == SinkVerb::kMute, issued_at);
   } else if (verb == SinkVerb::kInheritMute) {
-    if (!knows_mute_) change_mute(true, ShowTime());
+    if (!knows_mute_) store_.set_mute(MuteState::kRequested);
   } else {
     executed = switcher_.execute_command(verb, player);
   }

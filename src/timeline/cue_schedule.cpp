@@ -86,7 +86,8 @@ void CueSchedule::discard_before_panic() {
 }
 
 std::vector<MediaNeed> CueSchedule::list_media_needs(std::span<const TimedRequest> unreleased,
-                                                     ShowFrame horizon) const {
+                                                     ShowFrame horizon,
+                                                     ShowFrame step_horizon) const {
   std::vector<const ScheduledCue*> upcoming;
   const auto collect_cue = [&](const ScheduledCue& cue) {
     // A cue that sorts before an executed one has missed its frame and will be rescheduled.
@@ -101,9 +102,9 @@ std::vector<MediaNeed> CueSchedule::list_media_needs(std::span<const TimedReques
   }
   std::ranges::for_each(unreleased, collect_cue);
   const auto step = find_next_step(state_);
-  if (upcoming.empty() && (!step || step->key.frame > horizon)) return {};
+  if (upcoming.empty() && (!step || step->key.frame > step_horizon)) return {};
   std::ranges::sort(upcoming, {}, &ScheduledCue::key);
-  return preview_cues(state_, upcoming, horizon);
+  return preview_cues(state_, upcoming, step_horizon);
 }
 
 Snapshot CueSchedule::make_snapshot(LogPosition position, SurfaceRange surfaces) const {

@@ -26,10 +26,11 @@ class CueSchedule {
   [[nodiscard]] bool advance_to(ShowFrame frame);
 
   [[nodiscard]] const PlaybackState& get_state() const { return state_; }
-  /// What the scheduled cues and `unreleased` need, up to `horizon`, earliest first. Requires one
-  /// surface.
+  /// What the scheduled cues and `unreleased` need, up to `horizon`, and sequences up to
+  /// `step_horizon`, earliest first. Requires one surface.
   [[nodiscard]] std::vector<MediaNeed> list_media_needs(std::span<const TimedRequest> unreleased,
-                                                        ShowFrame horizon) const;
+                                                        ShowFrame horizon,
+                                                        ShowFrame step_horizon) const;
   /// The part of this schedule that concerns `surfaces`, which is at most one of its own.
   [[nodiscard]] Snapshot make_snapshot(LogPosition position, SurfaceRange surfaces) const;
 

@@ -35,8 +35,9 @@ class Timeline {
   }
   /// `last_index` of the last released Outcome.
   [[nodiscard]] LogIndex get_decided_index() const { return decided_index_; }
-  [[nodiscard]] std::vector<MediaNeed> list_media_needs(ShowFrame horizon) const {
-    return schedule_.list_media_needs(get_unreleased(), horizon);
+  [[nodiscard]] std::vector<MediaNeed> list_media_needs(ShowFrame horizon,
+                                                        ShowFrame step_horizon) const {
+    return schedule_.list_media_needs(get_unreleased(), horizon, step_horizon);
   }
 
  private:
