@@ -105,7 +105,7 @@ void Sink::change_mute(bool muted, std::optional<ShowTime> issued_at) {
     issued_at = clock_.is_running() ? clock_.to_show_time(context_.now) : mute_time_;
   if (*issued_at + kMaxVoterClockError < mute_time_) return;
   if (clock_.is_running()) mute_time_ = std::min(*issued_at, clock_.to_show_time(context_.now));
-  knows_mute_ = true;
+  mute_commanded_ = true;
   context_.record_event(muted ? "muted" : "restored");
   store_.set_mute(muted ? MuteState::kRequested : MuteState::kOff);
 }
@@ -115,7 +115,7 @@ bool Sink::execute_command(SinkVerb verb, NodeId player, std::optional<ShowTime>
   if (verb == SinkVerb::kMute || verb == SinkVerb::kRestore) {
     change_mute(verb == SinkVerb::kMute, issued_at);
   } else if (verb == SinkVerb::kInheritMute) {
-    if (!knows_mute_) store_.set_mute(MuteState::kRequested);
+    if (!started_with_marker_ && !mute_commanded_) store_.set_mute(MuteState::kRequested);
   } else {
     executed = switcher_.execute_command(verb, player);
   }

@@ -73,7 +73,7 @@ class Sink final : public Node {
   OutputStage outputs_{context_.rig};
   /// The last command of each voter process, so that a delayed copy is not executed again.
   std::map<Incarnation, SinkCommandReply> command_replies_;
-  bool knows_mute_ = store_.get_marked_tick().has_value();
+  bool started_with_marker_ = store_.get_marked_tick().has_value();
   ShowTime mute_time_;
   std::optional<Duration> release_margin_;
   std::vector<SurfaceStatus> reported_statuses_;
