@@ -36,3 +36,21 @@ clients sent single cues and occasional arrays of 200, and retried until each an
 - The leader handed over 19 times in the 20 s of slow syncs. The throttle was shared and unfair, so
   some follower always looked four times faster. No promise was affected.
 - The first power loss truncated the voters' text logs, so only the second cold election is on record.
+
+## With the projected feed
+
+The remaining question: do clocks lock and does the lead hold when the on-air players are on another
+kernel than the sink? That takes three machines, of 8 AMD EPYC cores each: the voters; the sink and the
+standbys; the on-air players and the client. The round trip was 3.0 ms at p50 and 6.3 ms at p99, at MTU
+1500. [Performance](../docs/performance.md#separate-machines) has the result: 1% of burst cues were
+deferred, not 60%. The workload and the machines differ from the first run, so the projection's share of
+that gain is not isolated.
+
+| Fault, in the same show | Result |
+| --- | --- |
+| Two power losses of all voters, markers deleted | Cold elections; 30,720 acknowledged cues, each exported once at its acknowledged frame |
+| Syncs of 75 ms | 665 cues acknowledged, 655 of them deferred; p50 355 ms; 2 handovers |
+| Syncs of 273 ms | 210 deferred and 155 refused as too late; p50 753 ms |
+
+The 10,121 ticks had no defect, and `cuelock collect` gathered the logs from the running hosts.
+`cuelock preflight` rightly failed the links, which exceed its 2 ms limit.
