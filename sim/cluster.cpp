@@ -43,6 +43,7 @@ void Cluster::advance_time(Duration duration) {
 }
 
 void Cluster::poll_host(Host& host) {
+  const bool addresses_old_sink = !host.has_route_to(get_host(rig_.get_sink()));
   const auto& [ticks, events, messages, replies] = host.poll_process();
   if (rig_.get_role(host.get_id()) == Role::kVoter) polled_voter_ = &host;
   // The displays are connected to the new sink, so an old one affects only the network.
@@ -61,13 +62,13 @@ void Cluster::poll_host(Host& host) {
     if (host.is_running()) send_message(host, outgoing);
   }
   for (const auto& answer : replies) {
-    if (host.is_running()) deliver_reply(answer);
+    if (host.is_running()) deliver_reply(answer, addresses_old_sink);
   }
   polled_voter_ = nullptr;
   if (host.is_running() && (host.has_failed() || host.is_replaced())) host.kill_process();
 }
 
-void Cluster::deliver_reply(const AttemptReply& answer) {
+void Cluster::deliver_reply(const AttemptReply& answer, bool addressed_old_sink) {
   const auto store_reply = [&](std::optional<Reply>& reply) {
     if (std::exchange(reply, answer.reply))
       throw Violation("attempt {} was answered twice", answer.attempt.value);
@@ -75,6 +76,7 @@ void Cluster::deliver_reply(const AttemptReply& answer) {
   if (answer.attempt >= kFirstSinkAttempt) {
     auto& attempt = sink_attempts_.at(answer.attempt - kFirstSinkAttempt);
     store_reply(attempt.reply);
+    attempt.addressed_old_sink = addressed_old_sink;
     for (auto* observer : observers_) observer->observe_sink_attempt(attempt);
     return;
   }

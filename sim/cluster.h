@@ -74,7 +74,7 @@ class Cluster {
   void send_message(Host& sender, const OutgoingMessage& outgoing);
   /// Models the ICMP error for a probe that arrives at a closed port.
   void return_probe(NodeId source, const OutgoingMessage& probe);
-  void deliver_reply(const AttemptReply& answer);
+  void deliver_reply(const AttemptReply& answer, bool addressed_old_sink);
   void announce_assignments();
   void send_assignment(const Host& sender, const HostAssignment& assignment);
   void start_spare(const HostAssignment& assignment);

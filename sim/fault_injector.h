@@ -57,7 +57,9 @@ class FaultInjector {
   void reboot_rig(NodeId node, Duration duration);
   void duplicate_player(NodeId node, Duration duration);
   void force_recovery(NodeId node, Duration duration);
-  void replace_host(NodeId node, Duration duration);  ///< In host_replacement.cpp.
+  // These two are in host_replacement.cpp.
+  void replace_host(NodeId node, Duration duration);
+  void replace_sink(NodeId node, Duration duration);
 
   // Network faults.
   void isolate_node(NodeId node, Duration duration);

@@ -24,6 +24,7 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
       {"duplicate_player", kPlayer, &FaultInjector::duplicate_player},
       {"force_recovery", kVoter, &FaultInjector::force_recovery},
       {"replace_host", kAnyNode, &FaultInjector::replace_host},
+      {"replace_sink", kAnyNode, &FaultInjector::replace_sink},
       {"isolate_node", kAnyNode, &FaultInjector::isolate_node},
       {"partition_network", kAnyNode, &FaultInjector::partition_network},
       {"cut_random_links", kAnyNode, &FaultInjector::cut_random_links},

@@ -1,5 +1,5 @@
-// Cluster's counterparts of `cuelock replace` and of the daemon's HostAnnouncer, and the fault kind
-// that uses them. A replaced host stays on the network, and may run until it learns of its
+// Cluster's counterparts of `cuelock replace` and of the daemon's HostAnnouncer, and the fault
+// kinds that use them. A replaced host stays on the network, and may run until it learns of its
 // successor.
 
 #include "sim/fault_injector.h"
@@ -88,6 +88,13 @@ void FaultInjector::replace_host(NodeId node, Duration duration) {
       cluster_.propose_replacement(node);
     });
   }
+}
+
+/// Some hosts then reboot and forget the replacement, so that they follow the old sink again.
+void FaultInjector::replace_sink(NodeId node, Duration duration) {
+  replace_host(rig_.get_sink(), duration);
+  schedule_step(random_.draw_duration(0s, 2 * duration),
+                [this, node, duration] { reboot_group(node, duration / 4); });
 }
 
 }  // namespace cuelock::sim

@@ -41,6 +41,8 @@ void MuteChecker::observe_sink_attempt(const SinkAttempt& attempt) {
     writes_.push_back({attempt.command.verb == SinkVerb::kMute, kNever, &attempt});
   } else if (attempt.reply->status == ReplyStatus::kAcknowledged) {
     std::ranges::find(writes_, &attempt, &Write::attempt)->end = cluster_.get_time();
+    // A mute needs no quorum, so nothing can stop a replaced sink from acknowledging it.
+    if (attempt.addressed_old_sink) return;
     replacement_time_ = std::max(replacement_time_, attempt.sent_at);
     std::erase_if(writes_, [&](const Write& write) { return write.end < attempt.sent_at; });
   }

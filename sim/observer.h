@@ -27,6 +27,8 @@ struct SinkAttempt {
   SinkCommand command;
   GlobalTime sent_at;
   std::optional<Reply> reply;
+  /// The voter replied before it knew that the sink had been replaced.
+  bool addressed_old_sink = false;
 };
 
 /// A frame of rolling timecode, at its true start.

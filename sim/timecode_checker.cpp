@@ -20,6 +20,14 @@ constexpr int kJitterFrameCount = 32;
 /// 100 ms and two frames at 24 fps. A shorter step may be no jump, so the cues that it passes run.
 constexpr Duration kMinJump = 190ms;
 
+/// Whether exactly one of the two rates drops a label within a second of `position`.
+bool is_near_dropped_label(Timecode position, TimecodeRate list_rate) {
+  const auto label = position.get_label();
+  return (position.rate == TimecodeRate::k2997Drop) != (list_rate == TimecodeRate::k2997Drop) &&
+         ((label.seconds == 0 && label.minutes % 10 != 0) ||
+          (label.seconds == 59 && label.minutes % 10 != 9));
+}
+
 }  // namespace
 
 Duration TimecodeChecker::get_lock_duration() const {
@@ -37,11 +45,14 @@ void TimecodeChecker::observe_timecode(const TimecodeFrame& frame) {
   const auto step = origin - std::exchange(source.last_origin, origin);
   if (frame.after_jump || abs(step) > 500us) {
     if (!frame.after_jump) source.steps.push_back(frame.timecode);
-    const auto frame_count = step > 0s && step <= kMaxJitterStep ? kJitterFrameCount : 0;
-    source.steady_since =
-        std::max(source.steady_since,
-                 time + (frame_count * get_frame_rate(frame.timecode.rate).get_period()));
+    source.steady_since = time;
+    if (step > 0s && step <= kMaxJitterStep) {
+      source.jitter_delay = step + (time < source.jitter_end ? source.jitter_delay : 0s);
+      source.jitter_end = time + get_lock_duration() +
+                          (kJitterFrameCount * get_frame_rate(frame.timecode.rate).get_period());
+    }
   }
+  if (time < source.jitter_end) sample.jitter_delay = source.jitter_delay;
   auto& origins = source.origins;
   if (origins.empty() || abs(origin - origins.back()) > 1ms) origins.push_back(origin);
   sample.has_drifted = std::any_of(origins.rbegin() + 1, origins.rend(), [&](ShowTime earlier) {
@@ -56,10 +67,11 @@ void TimecodeChecker::observe_timecode(const TimecodeFrame& frame) {
 }
 
 void TimecodeChecker::observe_event(NodeId /*node*/, std::string_view name) {
-  // A new era skips show frames, and the steps in them. To the chase, every source then jumps back.
+  // Without a marker, a new era skips show frames and the steps in them. To the chase, every source
+  // then jumps back.
+  if (name != "clock_behind_log" && (name != "clock_era_started" || sink_has_marker_)) return;
   for (auto& [source_name, source] : sources_) {
-    if (name == "clock_era_started" && source.last_timecode)
-      source.jumps.push_back(*source.last_timecode);
+    if (source.last_timecode) source.jumps.push_back(*source.last_timecode);
   }
 }
 
@@ -152,12 +164,11 @@ void TimecodeChecker::check_repetitions(const CueList& list, const ShowCue& cue)
     return position.convert_label(list.timecode_rate).get_elapsed_time() <= trigger_time + kMinJump;
   };
   const SourceHistory& source = sources_[list.timecode_source];
-  const auto jump_count = std::ranges::count_if(source.jumps, precedes_trigger) +
-                          std::ranges::count_if(source.steps, [&](Timecode position) {
-                            const int seconds = position.get_label().seconds;
-                            return position.rate != list.timecode_rate &&
-                                   (seconds == 0 || seconds == 59) && precedes_trigger(position);
-                          });
+  const auto jump_count =
+      std::ranges::count_if(source.jumps, precedes_trigger) +
+      std::ranges::count_if(source.steps, [&](Timecode position) {
+        return is_near_dropped_label(position, list.timecode_rate) && precedes_trigger(position);
+      });
   const auto run_count = std::ssize(executions_[{list.name, cue.number}]);
   if (run_count > jump_count) {
     throw Violation("cue {} of list {} ran {} times, but timecode started before it {} times",
@@ -175,7 +186,8 @@ void TimecodeChecker::check_frame(const CueName& name, const Sample& sample) {
     const auto error = rate.get_frame_start(frame) - due_time;
     if (abs(error) <= kCatchUpTimeout / 2) errors_us.push_back(error / 1us);
   }
-  if (errors_us.size() != 1 || std::abs(errors_us[0]) * 1us > max_error) {
+  if (errors_us.size() != 1 || errors_us[0] * 1us > max_error ||
+      -errors_us[0] * 1us > max_error + sample.jitter_delay) {
     throw Violation(
         "cue {} of list {} was due in frame {} of steady timecode, but ran at [{}] us from its "
         "trigger",

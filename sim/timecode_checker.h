@@ -16,6 +16,7 @@ class TimecodeChecker final : public Observer {
   explicit TimecodeChecker(Cluster& cluster) : cluster_(cluster) { cluster.add_observer(*this); }
 
   void observe_timecode(const TimecodeFrame& frame) override;
+  void observe_sink_start(bool has_marker) override { sink_has_marker_ = has_marker; }
   void observe_event(NodeId node, std::string_view name) override;
   /// `shows` is ResolutionChecker::get_shows. Returns the number of cues whose frame was checked.
   std::int64_t check_log(const verify::LogInterpreter& interpreter,
@@ -26,6 +27,8 @@ class TimecodeChecker final : public Observer {
     Timecode timecode;
     ShowTime start;
     bool has_drifted = false;
+    /// A cue may be early by this much, because a recent delay still counts as jitter.
+    Duration jitter_delay{};
   };
 
   struct SourceHistory {
@@ -35,6 +38,8 @@ class TimecodeChecker final : public Observer {
     std::optional<Timecode> last_timecode;
     std::vector<Sample> steady_samples;
     GlobalTime steady_since;
+    Duration jitter_delay{};
+    GlobalTime jitter_end;
     GlobalTime last_frame_time;
     ShowTime last_origin;
     /// The show times of 00:00:00:00 so far, without near repetitions.
@@ -53,6 +58,7 @@ class TimecodeChecker final : public Observer {
   [[nodiscard]] Duration get_lock_duration() const;
 
   Cluster& cluster_;
+  bool sink_has_marker_ = false;
   std::map<std::string, SourceHistory> sources_;
   std::map<CueName, std::vector<ShowFrame>> executions_;
   /// From each frame on; null while the chase is paused or disarmed.

@@ -91,7 +91,8 @@ std::string format_message(const OutputReport& report) {
 }
 
 std::string format_message(const SinkCommand& command) {
-  constexpr std::array kVerbNames{"mute", "restore", "take_over", "drain", "undrain"};
+  constexpr std::array kVerbNames{"mute",  "restore", "take_over",
+                                  "drain", "undrain", "inherit_mute"};
   return fmt::format("SinkCommand {} player={} sequence={}",
                      kVerbNames.at(static_cast<std::size_t>(command.verb)), command.player.value,
                      command.sequence);

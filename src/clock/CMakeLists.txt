@@ -1,1 +1,1 @@
-cuelock_add_component(clock DEPENDS cuelock_model)
+cuelock_add_component(clock DEPENDS cuelock_consensus)

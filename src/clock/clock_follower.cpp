@@ -18,8 +18,13 @@ ClockFollower::ClockFollower(NodeContext& context, ClockBound stored_bound)
       missing_sample_count_(kSettlingSampleCount),
       last_sink_reply_time_(context.now) {}
 
-void ClockFollower::answer_probe(const Origin& origin, const ClockProbe& probe) {
-  ClockReply reply{.prober = origin.incarnation, .probe_sent_at = probe.sent_at, .bound = bound_};
+void ClockFollower::answer_probe(const Origin& origin, const ClockProbe& probe, Standing standing,
+                                 bool recovery_forced) {
+  ClockReply reply{.prober = origin.incarnation,
+                   .probe_sent_at = probe.sent_at,
+                   .bound = bound_,
+                   .standing = standing,
+                   .recovery_forced = recovery_forced};
   if (estimate_) {
     reply.locked = true;
     reply.received_at = estimate_->to_show_time(origin.arrival);
@@ -39,13 +44,16 @@ void ClockFollower::start_settling() {
 void ClockFollower::receive_reply(const Origin& origin, const ClockReply& reply) {
   const bool from_sink = origin.node == context_.rig.get_sink();
   if (!reply.locked || reply.prober != context_.incarnation) return;
-  if (!from_sink && reply.bound.era < bound_.era) return;
+  if (from_sink ? reply.bound.sink_generation < bound_.sink_generation
+                : reply.bound.precedes(bound_))
+    return;
   if (from_sink) last_sink_reply_time_ = context_.now;
 
   const auto sample = make_clock_sample(reply, origin.arrival);
   const bool same_era = estimate_ && reply.bound.era == bound_.era;
   if (same_era && estimate_->is_consistent(sample)) {
     estimate_->add_sample(sample);
+    bound_.copy_era(reply.bound);
     missing_sample_count_ = std::max(missing_sample_count_ - 1, 0);
     return;
   }
@@ -54,15 +62,15 @@ void ClockFollower::receive_reply(const Origin& origin, const ClockReply& reply)
   if (is_better && sample.error <= context_.rig.frame_rate.get_period() / 2) {
     if (estimate_) context_.record_event("clock_stepped");
     estimate_.emplace(sample);
-    bound_.era = reply.bound.era;
+    bound_.copy_era(reply.bound);
     missing_sample_count_ = kSettlingSampleCount;
   }
 }
 
 void ClockFollower::merge_bound(const ClockBound& bound) {
   bound_.limit = std::max(bound_.limit, bound.limit);
-  if (bound.era <= bound_.era) return;
-  bound_.era = bound.era;
+  if (!bound_.precedes(bound)) return;
+  bound_.copy_era(bound);
   estimate_.reset();
   missing_sample_count_ = kSettlingSampleCount;
 }

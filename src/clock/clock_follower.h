@@ -13,13 +13,14 @@ class ClockFollower {
  public:
   ClockFollower(NodeContext& context, ClockBound stored_bound);
 
-  void answer_probe(const Origin& origin, const ClockProbe& probe);
+  void answer_probe(const Origin& origin, const ClockProbe& probe,
+                    Standing standing = Standing::kEmpty, bool recovery_forced = false);
   void receive_reply(const Origin& origin, const ClockReply& reply);
   /// Takes the era and limit of another node, and drops an estimate of an earlier era.
   void merge_bound(const ClockBound& bound);
-  /// Once settled it requests no wake-up of its own: probes go out with the node's other work.
   /// Probes at the fast rate again, because the sink's clock may have stepped.
   void start_settling();
+  /// Once settled it requests no wake-up of its own: probes go out with the node's other work.
   void poll();
 
   /// Null until the first accurate sample.

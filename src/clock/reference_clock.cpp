@@ -36,10 +36,17 @@ void ReferenceClock::answer_probe(const Origin& origin, const ClockProbe& probe)
 void ReferenceClock::receive_reply(const Origin& origin, const ClockReply& reply) {
   if (running_ || reply.prober != context_.incarnation) return;
   first_reply_time_ = std::min(first_reply_time_, context_.now);
-  if (context_.rig.get_role(origin.node) == Role::kVoter) answered_voters_.set(origin.node.value);
-  if (reply.bound.era > bound_.era) best_sample_.reset();
-  bound_ = {std::max(bound_.era, reply.bound.era), std::max(bound_.limit, reply.bound.limit)};
-  if (!reply.locked || reply.bound.era < bound_.era) return;
+  if (context_.rig.get_role(origin.node) == Role::kVoter) {
+    auto& standing = answered_voters_.at(origin.node.value);
+    standing = std::max(standing, std::optional(reply.standing));
+    recovery_forced_ = recovery_forced_ || reply.recovery_forced;
+  }
+  if (bound_.precedes(reply.bound)) {
+    best_sample_.reset();
+    bound_.copy_era(reply.bound);
+  }
+  bound_.limit = std::max(bound_.limit, reply.bound.limit);
+  if (!reply.locked || reply.bound.precedes(bound_)) return;
   const auto sample = make_clock_sample(reply, origin.arrival);
   if (!best_sample_ || sample.error < best_sample_->error) best_sample_ = sample;
 }
@@ -52,6 +59,7 @@ void ReferenceClock::poll() {
       return;
     }
     running_ = true;
+    bound_.sink_generation = get_host_generation(context_.incarnation);
     offset_ = start_time->time_since_epoch() - context_.now.time_since_epoch();
     if (best_sample_) {
       context_.record_event("clock_inherited");
@@ -63,16 +71,31 @@ void ReferenceClock::poll() {
   renew_clock_bound(bound_, to_show_time(context_.now));
 }
 
+bool ReferenceClock::skip_past(ShowTime reached_time) {
+  if (to_show_time(context_.now) >= reached_time) return false;
+  context_.record_event("clock_behind_log");
+  bound_.era = std::max(reached_time, bound_.limit) + kLostStateMargin;
+  offset_ = bound_.era.time_since_epoch() - context_.now.time_since_epoch();
+  renew_clock_bound(bound_, bound_.era);
+  return true;
+}
+
+// Only voters that could elect a leader are sure to know the latest era. A sink without its marker
+// presents nothing before it has a leader, so it needs them anyway.
+bool ReferenceClock::has_voter_quorum() const {
+  const auto voter_count = context_.rig.voter_count;
+  return has_quorum(QuorumRule::kCold, answered_voters_, voter_count) ||
+         has_quorum(recovery_forced_ ? QuorumRule::kForced : QuorumRule::kUnanimous,
+                    answered_voters_, voter_count);
+}
+
 std::optional<ShowTime> ReferenceClock::choose_start_time() {
   const bool is_accurate = best_sample_ && best_sample_->error <= kMaxEarlyError;
   const auto collection_time =
       marked_time_ && is_accurate ? kMarkedCollectionTime : kCollectionTime;
   if (!context_.check_deadline(first_reply_time_ + collection_time)) return std::nullopt;
-  // Without a marker, only a majority of the voters is sure to know the latest era.
-  if (!marked_time_ && answered_voters_.count() <= context_.rig.voter_count / 2) {
-    return std::nullopt;
-  }
-  // A replaced sink can lead its followers back to its own era, but it cannot lower their limit.
+  if (!marked_time_ && !has_voter_quorum()) return std::nullopt;
+  // A sink can move its followers to an earlier time, but it cannot lower their limit.
   if (!marked_time_ && best_sample_ &&
       ClockEstimator(*best_sample_).to_show_time(context_.now) + kMaxLimitLead < bound_.limit) {
     best_sample_.reset();

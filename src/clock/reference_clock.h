@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "clock/clock_estimator.h"
+#include "consensus/quorum.h"
 #include "model/node.h"
 
 namespace cuelock {
@@ -18,6 +19,8 @@ class ReferenceClock {
   void answer_probe(const Origin& origin, const ClockProbe& probe);
   void receive_reply(const Origin& origin, const ClockReply& reply);
   void poll();
+  /// Starts a new era if the running clock is before `reached_time`, and returns whether it did.
+  [[nodiscard]] bool skip_past(ShowTime reached_time);
 
   [[nodiscard]] bool is_running() const { return running_; }
   /// True if the marker or another node has outlived the previous sink process.
@@ -37,6 +40,7 @@ class ReferenceClock {
 
  private:
   [[nodiscard]] std::optional<ShowTime> choose_start_time();
+  [[nodiscard]] bool has_voter_quorum() const;
   void probe_nodes();
 
   NodeContext& context_;
@@ -48,7 +52,8 @@ class ReferenceClock {
 
   /// The most accurate sample of the latest known era.
   std::optional<ClockSample> best_sample_;
-  VoterSet answered_voters_;
+  Supporters answered_voters_;
+  bool recovery_forced_ = false;
   LocalTime first_reply_time_ = kDistantFuture;
   LocalTime next_probe_time_ = kDistantPast;
 };

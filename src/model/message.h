@@ -24,6 +24,14 @@ struct ClockBound {
   ShowTime era;
   /// A show time that the clock has not reached.
   ShowTime limit;
+  /// The host generation of the last sink that has kept the clock in `era`.
+  std::int64_t sink_generation = 0;
+
+  /// A replaced sink may start an era at any time, but that era precedes its successor's.
+  [[nodiscard]] bool precedes(const ClockBound& other) const {
+    return std::pair(sink_generation, era) < std::pair(other.sink_generation, other.era);
+  }
+  void copy_era(const ClockBound& other) { *this = {other.era, limit, other.sink_generation}; }
   bool operator==(const ClockBound&) const = default;
 };
 
@@ -123,6 +131,8 @@ struct ReleaseRequest {
   SurfaceSet out_of_service;
   VoterSet healthy_voters;
   std::int64_t sequence = 0;
+  /// A frame that the show has reached. 0 unless the log proves that the sink's clock went back.
+  ShowFrame logged_frame;
 
   bool operator==(const ReleaseRequest&) const = default;
 };
@@ -265,6 +275,9 @@ struct ClockReply {
   ShowTime sent_at;
   Duration error{};
   ClockBound bound;
+  /// From a voter: how far `bound` can be trusted, and whether the operator has forced recovery.
+  Standing standing = Standing::kEmpty;
+  bool recovery_forced = false;
 };
 
 using Message =

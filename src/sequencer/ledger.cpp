@@ -118,6 +118,7 @@ void Ledger::apply_operation(StampedRequest& stamped) {
       state_.last_chase_input_index = position_.index;
   }
   state_.schedule_budget.add_request(position_.index, stamped);
+  state_.fader_order.add_request(stamped);
   state_.undecided.push_back({position_.index, &record, stamped.assigned_frame});
 }
 

@@ -6,6 +6,7 @@
 #include "cuelist/go_filter.h"
 #include "cuelist/resolver.h"
 #include "model/node.h"
+#include "sequencer/fader_order.h"
 #include "sequencer/logged_assignments.h"
 #include "sequencer/request_table.h"
 #include "sequencer/schedule_budget.h"
@@ -38,6 +39,7 @@ struct LedgerState {
   /// No later cue is stamped before this frame, so immediate cues run in log order.
   ShowFrame minimum_frame;
   ScheduleBudget schedule_budget;
+  FaderOrder fader_order;
   SurfaceSet out_of_service;
   /// The part of `out_of_service` that only an operator may return.
   SurfaceSet disabled_by_operator;

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kSinkTimeout = 250ms;
 /// Time for the report of a release made just before the cutoff to arrive.
 constexpr Duration kReportDelay = 1ms;
+/// Exceeds the longest backoff of a Reschedule.
+constexpr Duration kMaxLogLead = 2s;
 constexpr std::size_t kMaxUndecidedCount = 8192;
 /// The leader sends its entries and heartbeats before it stamps more.
 constexpr std::size_t kMaxBatchCount = 2000;
@@ -114,6 +116,7 @@ void Sequencer::receive_report(NodeId sender, const ReleaseReport& report) {
   if (is_round_open() && report.sequence < report_sequence_) return;
   report_sequence_ = report.sequence;
   sink_clock_era_ = report.clock_era;
+  sink_generation_ = get_host_generation(report.sink_incarnation);
   dark_surfaces_ = report.dark_surfaces;
   if (report.release.index > release_index_) {
     release_index_ = report.release.index;
@@ -176,12 +179,20 @@ void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters) {
   request_.decided_index = ledger.decided_index;
   request_.out_of_service = ledger.out_of_service;
   request_.healthy_voters = healthy_voters;
+  if (is_clock_behind_log()) request_.logged_frame = ledger.minimum_frame;
   link_.send_request(request_, !is_round_open() || !ledger.undecided.empty() ||
                                    request_.limit.index > release_index_);
 }
 
 bool Sequencer::is_clock_current() const {
-  return clock_.get_estimate() != nullptr && clock_.get_bound().era == sink_clock_era_;
+  return clock_.get_estimate() != nullptr && clock_.get_bound().era == sink_clock_era_ &&
+         clock_.get_bound().sink_generation == sink_generation_;
+}
+
+bool Sequencer::is_clock_behind_log() const {
+  const auto frame = clock_.get_frame_at(context_.now + kMaxLogLead);
+  return frame && is_clock_current() &&
+         ledger_.get_state().minimum_frame > *frame + context_.rig.lead_frames;
 }
 
 bool Sequencer::is_accepting() const {

@@ -34,6 +34,7 @@ class Sequencer {
  private:
   [[nodiscard]] bool is_round_open() const { return request_.sink_incarnation != Incarnation(); }
   [[nodiscard]] bool is_clock_current() const;
+  [[nodiscard]] bool is_clock_behind_log() const;
   [[nodiscard]] StampInputs get_stamp_inputs() const;
 
   LogIndex append_operation(Operation operation);
@@ -73,6 +74,7 @@ class Sequencer {
   LocalTime sustained_time_ = kDistantPast;
 
   ShowTime sink_clock_era_;
+  std::int64_t sink_generation_ = 0;
   SurfaceSet dark_surfaces_;
   LocalTime presenting_time_ = kDistantPast;
 };

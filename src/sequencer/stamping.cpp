@@ -55,6 +55,8 @@ std::optional<Refusal> stamp_command(const Cue& cue, StampedRequest& stamped,
       std::ranges::count(cue.actions, ActionType::kLevel, &Action::type) == std::ssize(cue.actions),
       inputs);
   stamped.affects_follows = inputs.ledger.get_state().shows.affects_follows(cue);
+  if (inputs.ledger.get_state().fader_order.is_overtaken(stamped))
+    return Refusal{RefusalReason::kTooLate};
   return find_asset_refusal(cue.actions, inputs);
 }
 

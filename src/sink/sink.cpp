@@ -103,7 +103,10 @@ void Sink::change_mute(bool muted, std::optional<ShowTime> issued_at) {
   // The time of a voter that is still in an earlier era says nothing about the order.
   if (!issued_at || *issued_at < clock_.get_bound().era)
     issued_at = clock_.is_running() ? clock_.to_show_time(context_.now) : mute_time_;
-  if (*issued_at + kMaxVoterClockError < mute_time_) return;
+  if (*issued_at + kMaxVoterClockError < mute_time_) {
+    context_.record_event("stale_mute_command_ignored");
+    return;
+  }
   if (clock_.is_running()) mute_time_ = std::min(*issued_at, clock_.to_show_time(context_.now));
   mute_commanded_ = true;
   context_.record_event(muted ? "muted" : "restored");
@@ -115,7 +118,10 @@ bool Sink::execute_command(SinkVerb verb, NodeId player, std::optional<ShowTime>
   if (verb == SinkVerb::kMute || verb == SinkVerb::kRestore) {
     change_mute(verb == SinkVerb::kMute, issued_at);
   } else if (verb == SinkVerb::kInheritMute) {
-    if (!started_with_marker_ && !mute_commanded_) store_.set_mute(MuteState::kRequested);
+    if (!started_with_marker_ && !mute_commanded_) {
+      context_.record_event("mute_inherited");
+      store_.set_mute(MuteState::kRequested);
+    }
   } else {
     executed = switcher_.execute_command(verb, player);
   }
@@ -130,7 +136,9 @@ void Sink::poll() {
   feed_.poll(store_.get_release());
   follow_log();
   if (clock_.is_running()) {
-    if (!was_running) start_ticks();
+    const auto logged_time =
+        context_.rig.frame_rate.get_frame_start(leader_link_.get_request().logged_frame);
+    if (clock_.skip_past(logged_time) || !was_running) start_ticks();
     close_due_ticks();
     release_entries();
     const auto release = store_.get_release();
@@ -182,7 +190,10 @@ bool Sink::is_warm_up_over() {
   const auto timeout = clock_.is_show_in_progress() ? kRestartWarmUpTimeout : kColdWarmUpTimeout;
   const auto delivered =
       switcher_.find_delivered(open_tick_, timeline_.advance_to(open_tick_).history);
-  return context_.now - warm_up_start_ >= timeout || confirmations_.has_cue_at(open_tick_) ||
+  // A new player renders nothing until it has received the first release and fetched its entries.
+  const bool is_cue_due = confirmations_.has_cue_at(open_tick_) &&
+                          context_.now - first_release_time_ >= context_.rig.get_render_window();
+  return context_.now - warm_up_start_ >= timeout || is_cue_due ||
          std::ranges::count(delivered, true) == std::ssize(context_.rig.list_nodes(Role::kPlayer));
 }
 
@@ -236,6 +247,7 @@ void Sink::release_entries() {
     release_margin_ =
         context_.rig.get_cutoff(unreleased.front().key.frame) - clock_.to_show_time(context_.now);
   }
+  if (!store_.get_marked_tick()) first_release_time_ = context_.now;
   confirmations_.start_release(store_.get_release().index);
   store_.write_marker(*release, open_tick_ - 1);
   follow_log();

@@ -1,7 +1,8 @@
 #include "voter/level_coalescer.h"
 
-namespace cuelock {
+#include "sequencer/fader_order.h"
 
+namespace cuelock {
 namespace {
 
 constexpr Duration kRetryTime = 2s;
@@ -27,8 +28,7 @@ std::optional<Request> LevelCoalescer::take_request() {
     cue.actions.push_back(level.action);
     level.sent = true;
   }
-  Request request{fmt::format("faders-{:016x}-{}", context_.incarnation.value, ++request_count_),
-                  "faders", std::move(cue)};
+  auto request = make_fader_request(context_, ++request_count_, std::move(cue));
   // The cue can no longer run when its attempt times out.
   request.max_delay_frames = frame_rate.count_frames(kRequestTimeout / 2);
   return request;

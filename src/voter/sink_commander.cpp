@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kPanicTimeout = 100ms;
 constexpr Duration kRetransmitInterval = 3ms;
+/// An older mute may have been ended through another voter.
+constexpr Duration kMuteRepeatTimeout = 10s;
 constexpr std::size_t kMaxQueueLength = 2 * kMaxSurfaceCount;
 
 }  // namespace
@@ -19,12 +21,24 @@ void SinkCommander::submit_command(std::optional<AttemptId> attempt, SinkVerb ve
   }
 }
 
-void SinkCommander::receive_reply(const SinkCommandReply& reply) {
+void SinkCommander::receive_reply(Incarnation sink, const SinkCommandReply& reply) {
   if (queue_.empty() || reply.sender != context_.incarnation ||
-      reply.sequence != queue_.front().command.sequence)
+      reply.sequence != queue_.front().command.sequence ||
+      get_host_generation(sink) < sink_generation_)
     return;
+  if (queue_.front().command.verb == SinkVerb::kMute) {
+    muted_generation_ = get_host_generation(sink);
+    mute_repeat_deadline_ = context_.now + kMuteRepeatTimeout;
+  }
   finish_command(reply.executed ? Reply{ReplyStatus::kAcknowledged}
                                 : Reply{ReplyStatus::kRefused, RefusalReason::kNoStandby});
+}
+
+void SinkCommander::observe_sink(Incarnation sink, MuteState mute) {
+  const auto generation = get_host_generation(sink);
+  sink_generation_ = std::max(sink_generation_, generation);
+  if (mute == MuteState::kOff && generation == muted_generation_)
+    mute_repeat_deadline_ = kDistantPast;
 }
 
 void SinkCommander::watch_panic(AttemptId attempt, LocalTime arrival) {
@@ -44,6 +58,13 @@ void SinkCommander::poll() {
     context_.record_event("panic_muted");
     submit_command(std::nullopt, SinkVerb::kMute);
   }
+  // The sink that acknowledged the mute may already have been replaced.
+  if (context_.now < mute_repeat_deadline_ &&
+      context_.hosts.get_assignment(context_.rig.get_sink()).generation > muted_generation_) {
+    context_.record_event("mute_repeated");
+    mute_repeat_deadline_ = kDistantPast;
+    submit_command(std::nullopt, SinkVerb::kInheritMute);
+  }
   while (!queue_.empty() && context_.check_deadline(queue_.front().deadline))
     finish_command({ReplyStatus::kUnconfirmed});
   if (!queue_.empty() && context_.check_interval(next_send_time_, kRetransmitInterval)) {
@@ -53,6 +74,7 @@ void SinkCommander::poll() {
 
 void SinkCommander::finish_command(Reply reply) {
   if (const auto attempt = queue_.front().attempt) replies_.push_back({*attempt, std::move(reply)});
+  if (queue_.front().command.verb == SinkVerb::kRestore) mute_repeat_deadline_ = kDistantPast;
   queue_.pop_front();
   next_send_time_ = kDistantPast;
 }

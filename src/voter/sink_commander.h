@@ -17,7 +17,9 @@ class SinkCommander {
       : context_(context), clock_(clock), replies_(replies) {}
 
   void submit_command(std::optional<AttemptId> attempt, SinkVerb verb, NodeId player = {});
-  void receive_reply(const SinkCommandReply& reply);
+  void receive_reply(Incarnation sink, const SinkCommandReply& reply);
+  /// Called with each status. Afterwards, replies from the hosts before `sink`'s are ignored.
+  void observe_sink(Incarnation sink, MuteState mute);
   void watch_panic(AttemptId attempt, LocalTime arrival);
   /// Called with the answer to every request.
   void observe_answer(const AttemptReply& answer);
@@ -39,6 +41,10 @@ class SinkCommander {
   std::int64_t command_count_ = 0;
   LocalTime next_send_time_ = kDistantPast;
   std::map<AttemptId, LocalTime> panic_deadlines_;
+  std::int64_t sink_generation_ = 0;
+  /// The host generation of the sink that acknowledged the last mute.
+  std::int64_t muted_generation_ = 0;
+  LocalTime mute_repeat_deadline_ = kDistantPast;
 };
 
 }  // namespace cuelock

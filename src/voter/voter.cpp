@@ -50,8 +50,12 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
           },
           [&](const TimecodeReport& report) { timecode_.receive_report(origin.node, report); },
           [&](const OutputReport& report) { outputs_ = report; },
-          [&](const SinkCommandReply& reply) { commander_.receive_reply(reply); },
-          [&](const ClockProbe& probe) { clock_.answer_probe(origin, probe); },
+          [&](const SinkCommandReply& reply) {
+            commander_.receive_reply(origin.incarnation, reply);
+          },
+          [&](const ClockProbe& probe) {
+            clock_.answer_probe(origin, probe, store_.get_standing(), context_.now < forced_until_);
+          },
           [&](const ClockReply& reply) { clock_.receive_reply(origin, reply); },
           [&](const auto&) {
             raft_.receive_message(origin, message);
@@ -90,6 +94,7 @@ void Voter::handle_sink_status(Incarnation sink, const SinkStatus& status) {
       status.mute == MuteState::kOff && !status.presenting) {
     commander_.submit_command(std::nullopt, SinkVerb::kInheritMute);
   }
+  commander_.observe_sink(sink, status.mute);
   sink_status_ = status;
   sink_status_time_ = context_.now;
   release_ = std::max(release_, status.release);

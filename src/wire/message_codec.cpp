@@ -47,7 +47,7 @@ CUELOCK_SCHEMA(TimecodeReading, source, rank, timecode, rolling)
 CUELOCK_SCHEMA(TimecodeReport, reading, frame_start)
 CUELOCK_SCHEMA(Round, term, counter)
 CUELOCK_SCHEMA(ReleaseRequest, leader, round, sink_incarnation, reschedule_index, limit,
-               decided_index, out_of_service, healthy_voters, sequence)
+               decided_index, out_of_service, healthy_voters, sequence, logged_frame)
 CUELOCK_SCHEMA(ReleaseReport, round, sink_incarnation, clock_era, presenting, release, outcome,
                dark_surfaces, sequence)
 CUELOCK_SCHEMA(SurfaceStatus, epoch, takeover_frame, on_air, standby, dark, content_differs,
@@ -67,7 +67,8 @@ CUELOCK_SCHEMA(Fence, epoch, holder)
 CUELOCK_SCHEMA(Tally, fence)
 CUELOCK_SCHEMA(RecordRequest, frame)
 CUELOCK_SCHEMA(ClockProbe, sent_at)
-CUELOCK_SCHEMA(ClockReply, prober, probe_sent_at, locked, received_at, sent_at, error, bound)
+CUELOCK_SCHEMA(ClockReply, prober, probe_sent_at, locked, received_at, sent_at, error, bound,
+               standing, recovery_forced)
 
 CUELOCK_SCHEMA(CueKey, frame, index)
 CUELOCK_SCHEMA(CueHistory, cue_sequence, hash)

@@ -88,7 +88,7 @@ struct Schema<LogSlice> {
   static void visit_fields(LogSlice& slice, FieldReader& reader);
 };
 
-CUELOCK_SCHEMA(ClockBound, era, limit)
+CUELOCK_SCHEMA(ClockBound, era, limit, sink_generation)
 CUELOCK_SCHEMA(HardState, term, voted_for, complete, clock_bound, mute)
 CUELOCK_SCHEMA(LogRecord, hard_state, slice, writer)
 

@@ -83,5 +83,23 @@ TEST_F(LiveControlTest, RestoreThatIsAcknowledgedWhileTheRigRestartsStands) {
   EXPECT_FALSE(muted_);
 }
 
+TEST_F(LiveControlTest, DelayedFaderCueOfACrashedVoterDoesNotReplaceANewerLevel) {
+  load_list(make_list(1));
+  EXPECT_THAT(send_transport(TransportVerb::kGo), is_acknowledged());
+  const auto voter = list_followers().front();
+  Action action{.type = ActionType::kLevel, .surfaces = {kSurface0}, .opacity = 1};
+  cluster_->get_network().add_fault(
+      {voter}, voters_, {.clogged = true, .filter = is_message<ForwardedRequests>}, 500ms);
+  cluster_->submit_level(voter, action);
+  advance_time(2ms);
+  kill_nodes({voter});
+  cluster_->clear_faults();
+  advance_time(200ms);
+  action.opacity = 2;
+  cluster_->submit_level(voter, action);
+  advance_time(500ms);
+  EXPECT_EQ(compute_playback().opacities[0], 2);
+}
+
 }  // namespace
 }  // namespace cuelock::sim

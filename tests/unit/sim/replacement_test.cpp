@@ -89,5 +89,56 @@ TEST_F(Replacement, RestartedAndCutOffPlayersFindTheNewSink) {
   EXPECT_EQ(presented_record_.cue_sequence, 1);
 }
 
+TEST_F(Replacement, RebootedSinkInheritsNoEraThatItsPredecessorStarted) {
+  start_cluster(make_rig(3, 1));
+  kill_nodes({sink_});
+  Host& old_host = replace_host(sink_);
+  advance_time(3s);
+  const auto tick = last_tick_;
+
+  cut_power(nodes_);
+  cluster_->drop_announcements(1s);
+  old_host.start_process();
+  start_nodes(exclude_nodes(nodes_, {sink_, voters_[0]}));
+  advance_time(1s);
+  ASSERT_TRUE(old_host.get_status().show_frame);
+  old_host.kill_process();
+  start_nodes(nodes_);
+  advance_until([&] { return last_tick_ != tick; }, 3s);
+  EXPECT_GT(last_tick_, tick);
+}
+
+TEST_F(Replacement, MuteThatTheOldSinkAcknowledgedIsRepeatedToTheNewOne) {
+  start_cluster(make_rig(3, 1));
+  const auto voter = list_followers().front();
+  cut_links({voter}, voters_, 1s);
+  cluster_->drop_announcements(1s);
+  cluster_->get_network().add_fault({sink_}, {voter},
+                                    {.loss_percent = 100, .filter = is_message<SinkStatus>}, 1s);
+  replace_host(sink_);
+  advance_time(900ms);
+  ASSERT_TRUE(get_status(sink_).presenting);
+  const SinkAttempt& attempt = cluster_->submit_sink_command(voter, {SinkVerb::kMute});
+  advance_time(50ms);
+  ASSERT_THAT(attempt.reply.value(), is_acknowledged());
+  advance_until([&] { return cluster_->get_host(voter).has_route_to(cluster_->get_host(sink_)); },
+                2s);
+  advance_time(kCatchUpTimeout);
+  EXPECT_TRUE(muted_);
+}
+
+TEST_F(Replacement, VoterThatHasHeardTheNewSinkIgnoresAcknowledgementsOfTheOldOne) {
+  start_cluster(make_rig(3, 1));
+  const auto voter = list_followers().front();
+  cut_links({voter}, voters_, 1s);
+  cluster_->drop_announcements(1s);
+  replace_host(sink_);
+  advance_time(500ms);
+  const SinkAttempt& attempt = cluster_->submit_sink_command(voter, {SinkVerb::kMute});
+  advance_until([&] { return attempt.reply.has_value(); }, kReplyTimeout);
+  EXPECT_THAT(attempt.reply.value(), is_acknowledged());
+  EXPECT_EQ(get_status(sink_).mute, MuteState::kRequested);
+}
+
 }  // namespace
 }  // namespace cuelock::sim

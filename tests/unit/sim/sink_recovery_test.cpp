@@ -76,5 +76,71 @@ TEST_F(SinkRecoveryTest, WholeRigResumesAtALaterFrameAfterPowerLoss) {
   EXPECT_EQ(presented_record_.history_hash, before.history_hash);
 }
 
+TEST_F(SinkRecoveryTest, ErasedSinkTakesNoLimitFromALaggingAndAnEmptyVoter) {
+  start_cluster(make_rig(3, 1));
+  cut_power({sink_});
+  kill_nodes(nodes_);
+  start_nodes(exclude_nodes(nodes_, {voters_[0]}));
+  advance_time(3s);
+  const auto tick = last_tick_;
+
+  cut_power({sink_});
+  kill_nodes(nodes_);
+  for (const auto node : {sink_, voters_[1]}) get_disk(node).replace_content({});
+  start_nodes(exclude_nodes(nodes_, {voters_[2]}));
+  advance_time(1s);
+  start_nodes(nodes_);
+  advance_until([&] { return last_tick_ != tick; }, kRecoveryTimeout);
+  EXPECT_GT(last_tick_, tick);
+}
+
+TEST_F(SinkRecoveryTest, ClockSkipsPastTheLogAfterAForcedRecoveryWithoutTheLatestLimit) {
+  start_cluster(make_rig(3, 1));
+  kill_nodes({voters_[0]});
+  for (int era_count = 0; era_count < 2; ++era_count) {
+    cut_power({sink_});
+    kill_nodes(nodes_);
+    start_nodes(exclude_nodes(nodes_, {voters_[0]}));
+    advance_time(kRecoveryTimeout);
+  }
+  const auto tick = last_tick_;
+
+  cut_power({sink_});
+  kill_nodes(nodes_);
+  for (const auto node : {sink_, voters_[1]}) get_disk(node).replace_content({});
+  cut_links({voters_[0]}, {voters_[1]}, 2s);
+  start_nodes(exclude_nodes(nodes_, {voters_[2]}));
+  cluster_->get_host(voters_[0]).force_recovery();
+  advance_time(500ms);
+  ASSERT_LT(get_status(sink_).show_frame.value(), tick);
+  start_nodes(nodes_);
+  advance_until([&] { return last_tick_ != tick; }, kRecoveryTimeout);
+  EXPECT_GT(last_tick_, tick);
+}
+
+TEST_F(SinkRecoveryTest, FirstReleaseJustBeforeTheTickOfACueBlanksNoNewPlayer) {
+  start_cluster(make_rig(1, 1));
+  for (auto outage = 400'000us; outage < 440ms; outage += 250us) {
+    const auto first_index = get_status(voters_[0]).last_index + 1;
+    // The leader learns of the release, but the sink fails before it has an outcome.
+    simulation_->get_triggers().run_after_message(
+        [&](const Message& message) {
+          const auto* report = std::get_if<ReleaseReport>(&message);
+          return report != nullptr && report->release.index >= first_index;
+        },
+        [&](NodeId /*sink*/) { cut_power(exclude_nodes(nodes_, voters_)); });
+    for (std::int64_t delay_frames = 22; delay_frames < 34; ++delay_frames)
+      cluster_->submit_request(voters_[0], make_scheduled_cue(delay_frames));
+    advance_time(15ms);
+    get_disk(sink_).replace_content({});
+    cut_links(voters_, players_, 1s);
+    cluster_->get_network().add_fault(
+        voters_, {sink_}, {.clogged = true, .filter = is_message<ReleaseRequest>}, outage);
+    start_nodes(nodes_);
+    advance_time(kRecoveryTimeout);
+  }
+  EXPECT_EQ(blank_count_, 0);
+}
+
 }  // namespace
 }  // namespace cuelock::sim
