@@ -157,7 +157,7 @@ Result<> AdapterHost::submit_command(ConsoleCommand command, const CommandOrigin
   if (cue != nullptr && !due_time && std::ranges::all_of(cue->actions, is_level)) {
     for (const auto& action : cue->actions) hub_.submit_level(action);
   } else {
-    hub_.submit_request(std::move(request), origin.arrival, std::move(on_reply));
+    hub_.submit_request(request, origin.arrival, std::move(on_reply));
   }
   return {};
 }
