@@ -57,11 +57,7 @@ Normal scheduling and pinning each player to one core were no better before step
 against 29), and pinning with `SCHED_BATCH` gave 5 defective ticks. `SCHED_FIFO` stays because it
 also protects ticks from other programs.
 
-## What is left
-
-The leader spends about 1.2 ms stamping 200 cues, the HTTP thread about 1 ms each way, and a tick
-that falls inside the burst adds 4 to 6 ms, because it occupies every core. Every player still
-receives every entry.
+[Later work](cue-path-latency.md) halved these times.
 
 ## Pacing the batches
 

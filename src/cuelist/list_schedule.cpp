@@ -1,5 +1,7 @@
 #include "cuelist/list_schedule.h"
 
+#include <ranges>
+
 #include "timeline/layer.h"
 
 namespace cuelock {
@@ -74,9 +76,8 @@ class StateCollector {
   /// `schedule` starts `shift` frames from the origin.
   void prepend_cues(std::span<const TimedCue> schedule, std::int64_t shift) {
     for (auto timed = schedule.rbegin(); timed != schedule.rend() && !is_complete(); ++timed) {
-      const auto& actions = timed->cue->actions;
-      for (auto action = actions.rbegin(); action != actions.rend(); ++action)
-        prepend_action(*action, ShowFrame(timed->offset_frames + shift));
+      for (const auto& action : std::views::reverse(timed->cue->actions))
+        prepend_action(action, ShowFrame(timed->offset_frames + shift));
     }
   }
 

@@ -29,7 +29,8 @@ LogEntry encode_entry(Term term, const Operation& operation) {
 }
 
 bool affects_timeline(const LogEntry& entry) {
-  protozero::pbf_reader reader(entry.payload.get_view().data(), entry.payload.size());
+  const auto payload = entry.payload.get_view();
+  protozero::pbf_reader reader(payload.data(), payload.size());
   return entry.timed ||
          (reader.next() && reader.tag() == boost::mp11::mp_find<Operation, Outcome>::value + 1);
 }

@@ -211,7 +211,7 @@ TEST_F(HttpServerTest, SubmitsTheNextPartOfAShowOnlyAfterAnAcknowledgement) {
   connection.send_bytes(format_post(format_show(show, kRig), "/v1/show"));
   acknowledge_attempts(1);
   const auto second_part = wait_for_attempts(1).at(0);
-  EXPECT_EQ(std::get<ShowPart>(second_part.request.command).part_index, 1);
+  EXPECT_EQ(std::get<ShowPart>(second_part.request.to_request().command).part_index, 1);
   auto second_connection = open_connection();
   expect_refusal(second_connection, format_post("", "/v1/show"), 503, "overloaded");
   server->deliver_replies({{second_part.id, make_refusal(RefusalReason::kShowLoadInterrupted)}});
