@@ -149,26 +149,41 @@ Seeds 6,600,000 to 6,621,999 had 9 failures.
   authentication prevents (6614269). It also missed that a sink cannot reach a spare that it does
   not know yet (6617836).
 
-## Open
+The other five needed changes to the protocol. Only one of their seeds still reproduced by then, so
+the scenarios came first; each fails without its fix.
 
-The checks were left as they are.
+| Seed | Symptom | Cause and fix |
+| --- | --- | --- |
+| 6616155 | The show clock went back 30 frames. | After a reboot of the rig, the replaced sink started an era at its own marked tick, and its successor inherited it. Eras are now ordered by the sink's host generation first. |
+| 6618607 | Every cue was refused as too late for 310 s. | A sink without its marker took the limit from a majority: one lagging voter and one with an empty disk. It now waits for voters that could win an election, which it needs anyway. A forced recovery can still give it an old limit, so the leader also reports a log that is ahead of the clock, and the sink then skips past it. |
+| 6617376 | An old fader level replaced a newer one. | A crashed voter's last cue was delayed until its next process had sent one. The leader now refuses it. |
+| 6600377, 6608950 | An acknowledged mute had no effect. | The voter sent it to the replaced sink. It now ignores that sink's replies once it has heard the new one, and repeats a mute of the last 10 s when it learns the new address. |
 
-- **Seed 6616155: the show clock went back 30 frames.** After a replacement of the sink and a reboot
-  of the rig, the old sink started an era at its marked tick, and the new one inherited it.
-- **Seed 6618607: every cue was refused as too late.** Three sink hosts started eras while voters were
-  replaced and the rig rebooted. The last era began 310 s before an earlier one. The sink's majority
-  was one voter with an old limit and one with an empty disk. Excluding empty voters could block a
-  forced recovery, so the leader should probably raise the sink's limit instead.
-- **Seeds 6600377 and 6608950: an acknowledged mute had no effect.** A voter that did not know the
-  new sink yet sent it to the old one.
-- **Seed 6617376: an old fader level replaced a newer one.** A crashed voter's last cue was delayed
-  until its next process had sent one. The leader would have to order them by received frame.
+The mute check also claimed too much. A mute needs no quorum, so a voter that is cut off with the old
+sink cannot know of the replacement. Such an acknowledgement no longer counts as replacing earlier
+commands; a scenario requires the repeat instead.
+
+One defect was suspected from the code and then scripted. A sink without its marker ended its warm-up
+for a cue on the next tick, even just after its first release, so a new player was blank. It now does
+so only if that release is a render window old.
+
+The fault `replace_sink`, which reboots some hosts during a replacement, was added for these cases.
+
+## Review of the relaxed checks
+
+- **Jitter.** The check skipped every cue for 32 frames after a small delay. It now checks them, and
+  allows them to be early by that delay only.
+- **New eras.** Every era counted as a timecode jump. Now only one that skips frames does.
+- **Dropped labels.** Any two different rates excused a step near any minute. Now exactly one rate
+  must be drop-frame, and the minute must drop a label.
+- **Commands behind a refused media switch** stay exempt: none of those verbs reads the media version.
 
 ## Known limits
 
-- A sink without its marker ends its warm-up early if a cue is due on the next tick. If its first
-  release is less than about 1 ms before that tick, a player that has just started is blank for it.
-  The check still forbids this, so a rare seed may fail.
 - If the voters and the sink's disk all lose the last release, a sink that has resumed from the
   players blocks every election, because their projections cannot rebuild the log. This is outside
-  the fault model. A reboot of the rig ends it.
+  the fault model. A reboot of the rig ends it. For `cuelock recover` to end it, the sink would have to
+  withdraw a release and then release entries that no player holds. Both rules protect P1 in every
+  other case, so they have no override.
+- A new era after a sink has lost its marker can fire a timecode cue twice: once in the skipped
+  frames, and again at its trigger.
