@@ -173,7 +173,8 @@ The fault `replace_sink`, which reboots some hosts during a replacement, was add
 
 - **Jitter.** The check skipped every cue for 32 frames after a small delay. It now checks them, and
   allows them to be early by that delay only.
-- **New eras.** Every era counted as a timecode jump. Now only one that skips frames does.
+- **New eras.** Every era counts as a timecode jump. Counting only those that skip frames was a wrong
+  guess (seed 7016559): an era at the marked tick omits the outage, so the source jumps forward.
 - **Dropped labels.** Any two different rates excused a step near any minute. Now exactly one rate
   must be drop-frame, and the minute must drop a label.
 - **Commands behind a refused media switch** stay exempt: none of those verbs reads the media version.
@@ -185,5 +186,5 @@ The fault `replace_sink`, which reboots some hosts during a replacement, was add
   the fault model. A reboot of the rig ends it. For `cuelock recover` to end it, the sink would have to
   withdraw a release and then release entries that no player holds. Both rules protect P1 in every
   other case, so they have no override.
-- A new era after a sink has lost its marker can fire a timecode cue twice: once in the skipped
-  frames, and again at its trigger.
+- A timecode cue can run twice after a new era, or after a forward jump whose anchor is late: once
+  under the old anchor and once under the new one, which first restores the list's layers.

@@ -67,9 +67,8 @@ void TimecodeChecker::observe_timecode(const TimecodeFrame& frame) {
 }
 
 void TimecodeChecker::observe_event(NodeId /*node*/, std::string_view name) {
-  // Without a marker, a new era skips show frames and the steps in them. To the chase, every source
-  // then jumps back.
-  if (name != "clock_behind_log" && (name != "clock_era_started" || sink_has_marker_)) return;
+  // A new era skips show frames or omits the sink's outage. To the chase, every source then jumps.
+  if (name != "clock_behind_log" && name != "clock_era_started") return;
   for (auto& [source_name, source] : sources_) {
     if (source.last_timecode) source.jumps.push_back(*source.last_timecode);
   }

@@ -16,7 +16,6 @@ class TimecodeChecker final : public Observer {
   explicit TimecodeChecker(Cluster& cluster) : cluster_(cluster) { cluster.add_observer(*this); }
 
   void observe_timecode(const TimecodeFrame& frame) override;
-  void observe_sink_start(bool has_marker) override { sink_has_marker_ = has_marker; }
   void observe_event(NodeId node, std::string_view name) override;
   /// `shows` is ResolutionChecker::get_shows. Returns the number of cues whose frame was checked.
   std::int64_t check_log(const verify::LogInterpreter& interpreter,
@@ -58,7 +57,6 @@ class TimecodeChecker final : public Observer {
   [[nodiscard]] Duration get_lock_duration() const;
 
   Cluster& cluster_;
-  bool sink_has_marker_ = false;
   std::map<std::string, SourceHistory> sources_;
   std::map<CueName, std::vector<ShowFrame>> executions_;
   /// From each frame on; null while the chase is paused or disarmed.
