@@ -168,6 +168,13 @@ for a cue on the next tick, even just after its first release, so a new player w
 so only if that release is a render window old.
 
 The fault `replace_sink`, which reboots some hosts during a replacement, was added for these cases.
+Seeds 7,000,000 to 7,099,999 then found one more defect and two errors in the timecode check:
+
+- **A cue was 20 frames late without a recent fault** (seed 7096046). A restarted sink crashed before
+  it presented, so its marker kept an old tick, although the leader had logged a later frame. The next
+  era began at that tick. The marker now advances whenever the clock runs.
+- The check missed eras that a replaced sink had started (7084278), and a delay that consisted of a
+  jump away for one frame and a jump back (7060460).
 
 ## Review of the relaxed checks
 

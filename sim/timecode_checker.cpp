@@ -46,11 +46,14 @@ void TimecodeChecker::observe_timecode(const TimecodeFrame& frame) {
   if (frame.after_jump || abs(step) > 500us) {
     if (!frame.after_jump) source.steps.push_back(frame.timecode);
     source.steady_since = time;
-    if (step > 0s && step <= kMaxJitterStep) {
-      source.jitter_delay = step + (time < source.jitter_end ? source.jitter_delay : 0s);
-      source.jitter_end = time + get_lock_duration() +
-                          (kJitterFrameCount * get_frame_rate(frame.timecode.rate).get_period());
+    // The filter may still follow an earlier origin, because a jump needs three frames.
+    source.jitter_delay = {};
+    for (const ShowTime earlier : source.origins) {
+      if (origin - earlier <= kMaxJitterStep)
+        source.jitter_delay = std::max(source.jitter_delay, origin - earlier);
     }
+    source.jitter_end = time + get_lock_duration() +
+                        (kJitterFrameCount * get_frame_rate(frame.timecode.rate).get_period());
   }
   if (time < source.jitter_end) sample.jitter_delay = source.jitter_delay;
   auto& origins = source.origins;
@@ -66,9 +69,12 @@ void TimecodeChecker::observe_timecode(const TimecodeFrame& frame) {
   });
 }
 
-void TimecodeChecker::observe_event(NodeId /*node*/, std::string_view name) {
+void TimecodeChecker::observe_message(NodeId /*sender*/, NodeId /*destination*/,
+                                      const Message& message,
+                                      std::optional<GlobalTime> /*arrival*/) {
   // A new era skips show frames or omits the sink's outage. To the chase, every source then jumps.
-  if (name != "clock_behind_log" && name != "clock_era_started") return;
+  const auto* reply = std::get_if<ClockReply>(&message);
+  if (reply == nullptr || !reply->locked || !eras_.insert(reply->bound.era).second) return;
   for (auto& [source_name, source] : sources_) {
     if (source.last_timecode) source.jumps.push_back(*source.last_timecode);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "sim/cluster.h"
 #include "verify/log_interpreter.h"
@@ -16,7 +17,8 @@ class TimecodeChecker final : public Observer {
   explicit TimecodeChecker(Cluster& cluster) : cluster_(cluster) { cluster.add_observer(*this); }
 
   void observe_timecode(const TimecodeFrame& frame) override;
-  void observe_event(NodeId node, std::string_view name) override;
+  void observe_message(NodeId sender, NodeId destination, const Message& message,
+                       std::optional<GlobalTime> arrival) override;
   /// `shows` is ResolutionChecker::get_shows. Returns the number of cues whose frame was checked.
   std::int64_t check_log(const verify::LogInterpreter& interpreter,
                          const std::map<LogIndex, Show>& shows);
@@ -57,6 +59,7 @@ class TimecodeChecker final : public Observer {
   [[nodiscard]] Duration get_lock_duration() const;
 
   Cluster& cluster_;
+  std::set<ShowTime> eras_{ShowTime()};
   std::map<std::string, SourceHistory> sources_;
   std::map<CueName, std::vector<ShowFrame>> executions_;
   /// From each frame on; null while the chase is paused or disarmed.

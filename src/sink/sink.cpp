@@ -183,6 +183,9 @@ void Sink::close_due_ticks() {
     ++open_tick_;
     repair_count_ = 0;
   }
+  // The leader logs frames before presentation starts, and a new era must not begin before them.
+  if (const auto tick = store_.get_marked_tick(); tick && *tick < open_tick_ - 1)
+    store_.write_marker(store_.get_release(), open_tick_ - 1);
 }
 
 bool Sink::is_warm_up_over() {

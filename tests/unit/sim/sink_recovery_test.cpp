@@ -142,5 +142,17 @@ TEST_F(SinkRecoveryTest, FirstReleaseJustBeforeTheTickOfACueBlanksNoNewPlayer) {
   EXPECT_EQ(blank_count_, 0);
 }
 
+TEST_F(SinkRecoveryTest, NewEraStartsAfterTheFramesOfASinkThatNeverPresented) {
+  start_cluster(make_rig(1, 1));
+  kill_nodes(exclude_nodes(nodes_, voters_));
+  advance_time(1800ms);
+  start_nodes({sink_});
+  advance_time(40ms);
+  kill_nodes(nodes_);
+  start_nodes(nodes_);
+  advance_time(kRecoveryTimeout);
+  EXPECT_THAT(send_request(make_cue()), is_on_time());
+}
+
 }  // namespace
 }  // namespace cuelock::sim
