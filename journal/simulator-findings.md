@@ -163,9 +163,10 @@ The mute check also claimed too much. A mute needs no quorum, so a voter that is
 sink cannot know of the replacement. Such an acknowledgement no longer counts as replacing earlier
 commands; a scenario requires the repeat instead.
 
-One defect was suspected from the code and then scripted. A sink without its marker ended its warm-up
-for a cue on the next tick, even just after its first release, so a new player was blank. It now does
-so only if that release is a render window old.
+One defect was suspected from the code and then scripted. A sink ended its warm-up for a cue on the
+next tick, even just after its first release, so a new player was blank. A first fix waited one render
+window after that release, but seed 7138768 reached the same state with a marker and a late fetch.
+A cue now ends the warm-up only if every surface with a connected player has a record.
 
 The fault `replace_sink`, which reboots some hosts during a replacement, was added for these cases.
 Seeds 7,000,000 to 7,099,999 then found one more defect and two errors in the timecode check:

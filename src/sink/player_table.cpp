@@ -41,6 +41,10 @@ bool PlayerTable::is_ready(const Process& process) const {
   return context_.now - process.usable_record_time < timeout_;
 }
 
+bool PlayerTable::is_connected(const Process& process) const {
+  return context_.now - process.message_time < timeout_;
+}
+
 LogIndex PlayerTable::get_held_index(SurfaceId surface, LogPosition limit) const {
   LogIndex held_index;
   for (const auto& process : surfaces_[surface.value]) {
@@ -73,13 +77,22 @@ LogIndex PlayerTable::get_adopted_index(SurfaceId surface, const Log& log) const
   return adopted_index;
 }
 
+std::vector<NodeId> PlayerTable::list_connected_players() const {
+  std::vector<NodeId> players;
+  for (const auto& processes : surfaces_) {
+    for (const auto& process : processes) {
+      if (is_connected(process)) players.push_back(process.player);
+    }
+  }
+  return players;
+}
+
 std::vector<NodeId> PlayerTable::list_lagging_players(LogPosition limit, LogPosition release,
                                                       bool ready_only) const {
   std::vector<NodeId> players;
   for (const auto& processes : surfaces_) {
     for (const auto& process : processes) {
-      const bool included =
-          ready_only ? is_ready(process) : context_.now - process.message_time < timeout_;
+      const bool included = ready_only ? is_ready(process) : is_connected(process);
       if (included && (process.held < limit || process.release < release))
         players.push_back(process.player);
     }

@@ -19,6 +19,8 @@ class PlayerTable {
   /// The highest index up to `limit` that a ready player of `surface` holds in `limit`'s term.
   [[nodiscard]] LogIndex get_held_index(SurfaceId surface, LogPosition limit) const;
   [[nodiscard]] SurfaceSet find_unready_surfaces() const;
+  /// The players with a recent message, ready or not.
+  [[nodiscard]] std::vector<NodeId> list_connected_players() const;
   /// The highest release in `log` that a ready player of `surface` has adopted.
   [[nodiscard]] LogIndex get_adopted_index(SurfaceId surface, const Log& log) const;
   /// The running players that do not hold `limit` or have not adopted `release`.
@@ -39,6 +41,7 @@ class PlayerTable {
 
   Process& touch_process(const Origin& origin);
   [[nodiscard]] bool is_ready(const Process& process) const;
+  [[nodiscard]] bool is_connected(const Process& process) const;
 
   NodeContext& context_;
   Duration timeout_;

@@ -193,9 +193,12 @@ bool Sink::is_warm_up_over() {
   const auto timeout = clock_.is_show_in_progress() ? kRestartWarmUpTimeout : kColdWarmUpTimeout;
   const auto delivered =
       switcher_.find_delivered(open_tick_, timeline_.advance_to(open_tick_).history);
-  // A new player renders nothing until it has received the first release and fetched its entries.
-  const bool is_cue_due = confirmations_.has_cue_at(open_tick_) &&
-                          context_.now - first_release_time_ >= context_.rig.get_render_window();
+  // A new player renders nothing until it has fetched a release that the sink may only just have.
+  const bool is_cue_due =
+      confirmations_.has_cue_at(open_tick_) &&
+      std::ranges::all_of(players_.list_connected_players(), [&](NodeId player) {
+        return delivered[player.value] || delivered[context_.rig.get_partner(player).value];
+      });
   return context_.now - warm_up_start_ >= timeout || is_cue_due ||
          std::ranges::count(delivered, true) == std::ssize(context_.rig.list_nodes(Role::kPlayer));
 }
@@ -250,7 +253,6 @@ void Sink::release_entries() {
     release_margin_ =
         context_.rig.get_cutoff(unreleased.front().key.frame) - clock_.to_show_time(context_.now);
   }
-  if (!store_.get_marked_tick()) first_release_time_ = context_.now;
   confirmations_.start_release(store_.get_release().index);
   store_.write_marker(*release, open_tick_ - 1);
   follow_log();

@@ -87,8 +87,6 @@ class Sink final : public Node {
   bool presenting_ = false;
   bool mute_commanded_ = false;
   LocalTime warm_up_start_ = kDistantFuture;
-  /// Set only if this process started without a marker.
-  LocalTime first_release_time_ = kDistantPast;
 
   LocalTime next_media_report_time_ = kDistantPast;
   LocalTime next_status_time_ = kDistantPast;

@@ -118,7 +118,12 @@ TEST_F(SinkRecoveryTest, ClockSkipsPastTheLogAfterAForcedRecoveryWithoutTheLates
   EXPECT_GT(last_tick_, tick);
 }
 
-TEST_F(SinkRecoveryTest, FirstReleaseJustBeforeTheTickOfACueBlanksNoNewPlayer) {
+/// The parameter is whether the sink keeps its marker.
+class WarmUpTest : public Scenario, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Marker, WarmUpTest, testing::Bool());
+
+TEST_P(WarmUpTest, ReleaseObtainedJustBeforeTheTickOfACueBlanksNoNewPlayer) {
   start_cluster(make_rig(1, 1));
   for (auto outage = 400'000us; outage < 440ms; outage += 250us) {
     const auto first_index = get_status(voters_[0]).last_index + 1;
@@ -128,14 +133,15 @@ TEST_F(SinkRecoveryTest, FirstReleaseJustBeforeTheTickOfACueBlanksNoNewPlayer) {
           const auto* report = std::get_if<ReleaseReport>(&message);
           return report != nullptr && report->release.index >= first_index;
         },
-        [&](NodeId /*sink*/) { cut_power(exclude_nodes(nodes_, voters_)); });
+        [&](NodeId /*sink*/) { kill_nodes(exclude_nodes(nodes_, voters_)); });
     for (std::int64_t delay_frames = 22; delay_frames < 34; ++delay_frames)
       cluster_->submit_request(voters_[0], make_scheduled_cue(delay_frames));
     advance_time(15ms);
+    if (!GetParam()) cut_power({sink_});
     get_disk(sink_).replace_content({});
     cut_links(voters_, players_, 1s);
     cluster_->get_network().add_fault(
-        voters_, {sink_}, {.clogged = true, .filter = is_message<ReleaseRequest>}, outage);
+        voters_, {sink_}, {.clogged = true, .filter = std::not_fn(is_message<ClockReply>)}, outage);
     start_nodes(nodes_);
     advance_time(kRecoveryTimeout);
   }
