@@ -93,7 +93,7 @@ void SimulatedDisk::schedule_compactions(SegmentNumber end) {
 }
 
 void SimulatedDisk::tear_unsynced_writes() {
-  for (const auto& [address, bytes, sets_aside] : std::exchange(unsynced_writes_, {})) {
+  for (const auto& [address, bytes, orphans_segments] : std::exchange(unsynced_writes_, {})) {
     const auto kept_percent = random_.draw_element(std::array{0, 50, 100});
     for (std::size_t start = 0; start < bytes.size(); start += kSectorBytes) {
       if (!random_.draw_chance(kept_percent)) continue;

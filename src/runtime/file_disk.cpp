@@ -91,7 +91,7 @@ void FileDisk::perform_write(const LogWrite& write) {
   try {
     if (is_new_segment) select_segment(number);
     segments_->current.write_blocks(write.address.offset, write.blocks);
-    if (write.orphans_later_segments) directory_.set_aside_segments_after(number);
+    if (write.orphans_later_segments) directory_.orphan_segments_after(number);
     may_extend_ = true;
     state_ = WriteState::kSynced;
   } catch (const std::system_error& error) {

@@ -77,7 +77,7 @@ void SegmentDirectory::compact_segment_file(SegmentNumber number) const {
     write_file(path, *compacted);
 }
 
-void SegmentDirectory::set_aside_segments_after(SegmentNumber last_kept) const {
+void SegmentDirectory::orphan_segments_after(SegmentNumber last_kept) const {
   for (const auto number : list_segments(last_kept + 1)) {
     fs::rename(get_path(number), get_path(number).replace_extension(".orphaned"));
   }

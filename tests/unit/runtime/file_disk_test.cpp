@@ -160,7 +160,7 @@ TEST_P(FileDiskTest, FailedCompactionFailsNoWriteAndIsRetriedAfterARestart) {
   EXPECT_EQ(load_stored_log().compacted_segment_count, 2);
 }
 
-TEST_P(FileDiskTest, SetsAsideTheSegmentsAfterAMissingOne) {
+TEST_P(FileDiskTest, OrphansTheSegmentsAfterAMissingOne) {
   append_records(7);
   const auto expected_bytes = read_file(get_segment_path(data_directory, 2)).value();
   fs::remove(get_segment_path(data_directory, 1));

@@ -39,8 +39,11 @@ TEST_F(SchedulingTest, SplitsCoresOnlyForPlayersAndOnlyIfConfigured) {
   config.split_player_cores = true;
   EXPECT_EQ(apply_in_new_thread(voter).cores, all_cores);
   std::vector<int> cores = apply_in_new_thread(primary).cores;
-  EXPECT_EQ(cores.size(), all_cores.size() / 2);
+  const auto disk_core = find_disk_core(config);
+  EXPECT_EQ(disk_core.has_value(), all_cores.size() >= 8);
+  EXPECT_EQ(cores.size(), (all_cores.size() - (disk_core ? 1 : 0)) / 2);
   for (const int core : apply_in_new_thread(standby).cores) cores.push_back(core);
+  if (disk_core) cores.push_back(*disk_core);
   EXPECT_EQ(cores, all_cores);
 }
 
