@@ -9,6 +9,17 @@ constexpr Duration kTransitAllowance = 2ms;
 /// Two syncs, because one may be in progress, a round trip and four wake-ups take at most 6 ms.
 constexpr Duration kCommitTimeout = 7ms;
 
+/// No operation may follow the fourth go to or back of one command.
+bool exceeds_restore_limit(const Request& request) {
+  const auto* command = std::get_if<TransportCommand>(&request.command);
+  return command != nullptr &&
+         std::count_if(command->operations.begin(), command->operations.end() - 1,
+                       [](const auto& operation) {
+                         return operation.verb == TransportVerb::kGoto ||
+                                operation.verb == TransportVerb::kBack;
+                       }) >= 4;
+}
+
 }  // namespace
 
 TimingChecker::TimingChecker(Cluster& cluster) : cluster_(cluster), rig_(cluster.get_rig()) {
@@ -208,6 +219,7 @@ void TimingChecker::check_cue_deadline(const Attempt& attempt) const {
   if (std::ranges::count(std::array{kUnknownAsset, kUnknownCue, kEndOfList, kDuplicateGo},
                          reply.reason) > 0)
     return;
+  if (reply.reason == kScheduleFull && exceeds_restore_limit(attempt.request)) return;
   const auto due_frame =
       std::max(reply.requested_frame,
                cluster_.get_show_frame(attempt.sent_at + kTransitAllowance) + rig_.lead_frames);

@@ -3,13 +3,18 @@
 namespace cuelock {
 namespace {
 
+void update_reached_offset(ListState& list, ShowFrame frame) {
+  const auto& anchor = list.anchor;
+  if (!anchor || !anchor->is_rolling()) return;
+  list.reached_offset =
+      std::max(list.reached_offset, std::min(anchor->end_offset, frame - anchor->origin_frame + 1));
+}
+
 void end_sequence(ListState& list, ShowFrame frame) {
   auto& anchor = list.anchor;
   if (!anchor) return;
-  if (anchor->is_rolling()) {
-    list.ended_sequence.emplace(*anchor).end_offset =
-        std::min(anchor->end_offset, frame - anchor->origin_frame + 1);
-  }
+  update_reached_offset(list, frame);
+  if (anchor->is_rolling()) list.ended_sequence.emplace(*anchor).end_offset = list.reached_offset;
   anchor->type = AnchorType::kStop;
 }
 
@@ -21,7 +26,12 @@ void TransportState::apply_operation(const ResolvedOperation& operation, ShowFra
   if (operation.playhead) lists[operation.list].playhead = *operation.playhead;
   if (operation.anchor) {
     auto& list = lists[operation.list];
-    if (operation.anchor->type != AnchorType::kUpdate) end_sequence(list, frame);
+    if (operation.anchor->type == AnchorType::kUpdate) {
+      update_reached_offset(list, frame);
+    } else {
+      end_sequence(list, frame);
+      list.reached_offset = operation.anchor->first_offset;
+    }
     list.anchor = operation.anchor;
   }
   if (verb == kPause || verb == kResume || verb == kStop || verb == kPanic) paused = verb == kPause;

@@ -13,6 +13,8 @@ struct ListState {
   std::optional<Anchor> anchor;
   /// The last timecode sequence that ended, with `end_offset` after the last step that it ran.
   std::optional<Anchor> ended_sequence;
+  /// The sequence has passed the offsets below this one, even if a trim has moved it back since.
+  std::int64_t reached_offset = 0;
 
   [[nodiscard]] bool is_chasing() const { return anchor && anchor->is_rolling(); }
 };

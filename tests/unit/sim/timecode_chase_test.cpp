@@ -207,5 +207,21 @@ TEST_F(TimecodeChaseTest, AnchorDefersNoCueThatWaitsForItsBatch) {
   EXPECT_THAT(send_request(make_cue()), is_acknowledged());
 }
 
+TEST_F(TimecodeChaseTest, RearmingSoonAfterABackwardTrimRepeatsNoCue) {
+  load_song(90, 90);
+  roll_from(28);
+  advance_time(1s);
+  source_->delay_next_frame(90ms);
+  advance_until(
+      [&, index = get_status(get_leader()).last_index] {
+        return get_status(get_leader()).last_index > index;
+      },
+      1s);
+  for (const auto verb : {TransportVerb::kDisarmChase, TransportVerb::kArmChase})
+    cluster_->submit_request(get_leader(), make_transport(verb));
+  advance_time(3s);
+  EXPECT_EQ(compute_playback().cue_numbers.size(), 90);
+}
+
 }  // namespace
 }  // namespace cuelock::sim
