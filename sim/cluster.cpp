@@ -65,7 +65,11 @@ void Cluster::poll_host(Host& host) {
     if (host.is_running()) deliver_reply(answer, addresses_old_sink);
   }
   polled_voter_ = nullptr;
-  if (host.is_running() && (host.has_failed() || host.is_replaced())) host.kill_process();
+  if (!host.is_running() || (!host.has_failed() && !host.is_replaced())) return;
+  // A replaced process announces its assignment before it exits. No other may know it yet.
+  const auto assignment = host.get_hosts().get_assignment(host.get_id());
+  host.kill_process();
+  if (assignment.generation > get_host(host.get_id()).get_generation()) start_spare(assignment);
 }
 
 void Cluster::deliver_reply(const AttemptReply& answer, bool addressed_old_sink) {

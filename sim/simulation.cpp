@@ -10,6 +10,8 @@ namespace cuelock::sim {
 namespace {
 
 constexpr std::size_t kMaxConcurrentRequestCount = 200;
+/// Exceeds the longest pause or message delay.
+constexpr Duration kHealingTimeout = 2min;
 
 }  // namespace
 
@@ -42,7 +44,11 @@ Simulation::Simulation(Rig rig, std::uint64_t seed) : cluster_(std::move(rig), s
 void Simulation::heal_and_check_progress() {
   const auto& rig = cluster_.get_rig();
   cluster_.clear_faults();
+  const auto deadline = cluster_.get_time() + kHealingTimeout;
   while (cluster_.get_fault_end() + kRecoveryTimeout > cluster_.get_time()) {
+    if (cluster_.get_time() > deadline)
+      throw Violation("a process still exits or lacks a route {} s after healing",
+                      kHealingTimeout / 1s);
     cluster_.advance_time(1ms);
     cluster_.start_processes();  // A paused voter exits after a failed write only when it resumes.
   }

@@ -140,5 +140,24 @@ TEST_F(Replacement, VoterThatHasHeardTheNewSinkIgnoresAcknowledgementsOfTheOldOn
   EXPECT_EQ(get_status(sink_).mute, MuteState::kRequested);
 }
 
+TEST_F(Replacement, SpareStartsAlthoughOnlyTheReplacedLeaderKnewOfTheCommit) {
+  start_cluster(make_rig(3, 1));
+  const auto leader = get_leader();
+  const auto followers = list_followers();
+  const Host& old_host = cluster_->get_host(leader);
+  const auto announces_commit = [index = get_status(leader).last_index](const Message& message) {
+    const auto* request = std::get_if<AppendRequest>(&message);
+    return request != nullptr && request->commit_index > index;
+  };
+  cluster_->get_network().add_fault({leader}, followers,
+                                    {.loss_percent = 100, .filter = announces_commit}, 20ms);
+  cluster_->propose_replacement(leader);
+  advance_until([&] { return !old_host.is_running(); }, 20ms);
+  cut_power(followers);
+  start_nodes(followers);
+  advance_time(2s);
+  EXPECT_THAT(send_request(make_cue()), is_acknowledged());
+}
+
 }  // namespace
 }  // namespace cuelock::sim
