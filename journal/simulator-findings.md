@@ -177,6 +177,17 @@ Seeds 7,000,000 to 7,099,999 then found one more defect and two errors in the ti
 - The check missed eras that a replaced sink had started (7084278), and a delay that consisted of a
   jump away for one frame and a jump back (7060460).
 
+Seeds 7,200,000 to 7,399,999 found the rest:
+
+- **A timecode cue ran twice** (seeds 7228707, 7281367 and 7291842). A trim moved the sequence back
+  behind the cue, and the chase was then rearmed. The ledger now keeps the highest offset reached.
+- About one seed in 80,000 never ended (7273223). A leader that replaced itself exited before the
+  simulator started its spare, and healing restarted it forever. Healing now has a timeout.
+- Two checks claimed too much. A command with five go-tos is correctly refused (7217075). The limit of
+  2 blank ticks cannot hold while no reachable node has the surface's actions (7350107); it now has the
+  exemption of the other check of blank ticks.
+- The three-hour arena did not end in 22 minutes, because links without traffic kept expired faults.
+
 ## Review of the relaxed checks
 
 - **Jitter.** The check skipped every cue for 32 frames after a small delay. It now checks them, and

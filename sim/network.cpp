@@ -27,6 +27,8 @@ void Network::add_fault(const NodeList& sources, const NodeList& destinations,
   for (const auto source : sources) {
     for (const auto destination : destinations) {
       auto& link = links_[source.value][destination.value];
+      // A link without traffic would otherwise keep every expired fault.
+      std::erase_if(link.faults, [&](const auto& active) { return active.end <= now; });
       link.faults.push_back({fault, now, now + duration});
       link.fault_end = std::max(link.fault_end, now + duration);
     }

@@ -70,7 +70,7 @@ class Simulation final : private Observer {
   DurabilityChecker durability_checker_{cluster_};
   HoldChecker hold_checker_{cluster_};
   TimingChecker timing_checker_{cluster_};
-  TakeoverChecker takeover_checker_{cluster_};
+  TakeoverChecker takeover_checker_{cluster_, timing_checker_};
   MuteChecker mute_checker_{cluster_};
   FaderChecker fader_checker_{cluster_};
   TimecodeChecker timecode_checker_{cluster_};

@@ -22,6 +22,7 @@ void TakeoverChecker::observe_tick(const ClosedTick& tick) {
     if (presented.contains(rig.get_surface(player))) continue;
     const auto disruption_end =
         std::max({host.get_process_fault_end(), host.get_media().get_fault_end(),
+                  timing_checker_.get_unserved_time(player),
                   cluster_.get_host(rig.get_sink()).get_process_fault_end(),
                   cluster_.get_network().get_disruption_end(player, rig.get_sink())});
     if (disruption_end < standby.good_record_time &&

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/cluster.h"
+#include "sim/timing_checker.h"
 
 namespace cuelock::sim {
 
@@ -8,7 +8,10 @@ namespace cuelock::sim {
 /// player's last good record, until that player or the sink is really disrupted.
 class TakeoverChecker final : public Observer {
  public:
-  explicit TakeoverChecker(Cluster& cluster) : cluster_(cluster) { cluster.add_observer(*this); }
+  TakeoverChecker(Cluster& cluster, const TimingChecker& timing_checker)
+      : cluster_(cluster), timing_checker_(timing_checker) {
+    cluster.add_observer(*this);
+  }
 
   void observe_tick(const ClosedTick& tick) override;
 
@@ -19,6 +22,7 @@ class TakeoverChecker final : public Observer {
   };
 
   Cluster& cluster_;
+  const TimingChecker& timing_checker_;
   std::map<NodeId, Standby> standbys_;
 };
 

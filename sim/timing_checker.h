@@ -30,6 +30,10 @@ class TimingChecker final : public Observer {
 
   /// Requires that every voter and the sink report `ready` and, with several voters, `redundant`.
   void check_readiness() const;
+  /// When `player` last needed entries that neither the sink nor a steady source had.
+  [[nodiscard]] GlobalTime get_unserved_time(NodeId player) const {
+    return unserved_times_[player.value];
+  }
 
  private:
   void schedule_readiness_check();
