@@ -77,7 +77,8 @@ TEST_F(CheckerTest, DetectsBlankTick) {
 }
 
 TEST_F(CheckerTest, DetectsAThirdBlankTickUnderPacketLoss) {
-  TakeoverChecker checker(*cluster_);
+  TimingChecker timing_checker(*cluster_);
+  TakeoverChecker checker(*cluster_, timing_checker);
   cluster_->get_network().add_fault(nodes_, nodes_, {.loss_percent = kTolerableLossPercent});
   advance_time(100ms);
   checker.observe_tick({});
