@@ -133,9 +133,11 @@ void TimingChecker::observe_message(NodeId sender, NodeId destination, const Mes
                                     std::optional<GlobalTime> arrival) {
   if (const auto* fetch = std::get_if<FetchRequest>(&message);
       fetch != nullptr && sink_lacks_prefix_ && destination == rig_.get_sink() &&
-      rig_.get_role(sender) == Role::kPlayer && fetch->positions.front() < restored_release_ &&
-      !can_fetch_from_voter(sender) && !is_steady_source(rig_.get_partner(sender), sender)) {
-    unserved_times_[sender.value] = cluster_.get_time();
+      rig_.get_role(sender) == Role::kPlayer && fetch->positions.front() < restored_release_) {
+    // Before the first tick, this is the only sign that the sender cannot serve its partner.
+    behind_times_[sender.value] = cluster_.get_time();
+    if (!can_fetch_from_voter(sender) && !is_steady_source(rig_.get_partner(sender), sender))
+      unserved_times_[sender.value] = cluster_.get_time();
   }
   if (const auto* reply = std::get_if<AppendReply>(&message))
     append_replies_[sender] = {*reply, arrival.value_or(kNever)};

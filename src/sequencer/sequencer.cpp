@@ -20,7 +20,6 @@ constexpr Duration kSustainedBatchInterval = 4ms;
 constexpr int kBatchGapDivisor = 6;
 constexpr Duration kMaxReleaseWait = 20ms;
 /// A few requests at once are usually the start of a burst that is arriving through several voters.
-
 constexpr std::size_t kMinArrayCount = 100;
 constexpr Duration kBurstGap = 300us;
 constexpr Duration kMaxBurstWait = 1ms;
