@@ -197,6 +197,13 @@ Seeds 7,200,000 to 7,399,999 found the rest:
 - **Dropped labels.** Any two different rates excused a step near any minute. Now exactly one rate
   must be drop-frame, and the minute must drop a label.
 - **Commands behind a refused media switch** stay exempt: none of those verbs reads the media version.
+- **An empty partner is no source** (seed 8000173). The sink was erased, the only voter unreachable,
+  and both players of a surface had restarted. Only a tick marked a player as behind, so before the
+  first one each counted as the other's source. A fetch from below the restored release now marks it
+  too. The scenario fails with the old check, and requires a picture 250 ms after the voter returns.
+- **Still looser than the promises.** An unserved player may be blank for up to 500 ms after a source
+  returns, and any fault on the link to that source excuses it. A restore that only a replaced sink
+  acknowledged permits unmuted ticks on the new one until the next command.
 
 ## Known limits
 

@@ -277,5 +277,27 @@ TEST_F(RegressionTest, RebootedSinkInheritsNoTimeFarBelowTheLimitOfAVoter) {
   EXPECT_GT(last_tick_, cluster_->get_rig().frame_rate.get_frame_at(reply.bound.limit));
 }
 
+TEST_F(RegressionTest, RestartedPlayersOfAnErasedSinkStayBlankUntilTheVoterIsReachable) {
+  start_cluster(make_rig(1, 2));
+  EXPECT_THAT(send_request(make_cue()), is_acknowledged());
+  advance_time(100ms);
+  isolate_nodes(voters_);
+  kill_nodes({sink_});
+  kill_nodes(list_players(kSurface0));
+  get_disk(sink_).replace_content({});
+  start_nodes(list_players(kSurface0));
+  advance_time(kCatchUpTimeout);
+  // Delays the first tick until the restart of the sink no longer excuses a blank one.
+  cut_links(list_players(kSurface1), {sink_}, kCatchUpTimeout);
+  start_nodes({sink_});
+  advance_time(3s);
+  EXPECT_FALSE(get_surface_status(kSurface0).on_air.has_value());
+  EXPECT_TRUE(get_surface_status(kSurface1).on_air.has_value());
+
+  cluster_->clear_faults();
+  advance_time(kCatchUpTimeout);
+  EXPECT_TRUE(get_surface_status(kSurface0).on_air.has_value());
+}
+
 }  // namespace
 }  // namespace cuelock::sim
