@@ -72,6 +72,11 @@ void TimingChecker::observe_tick(const ClosedTick& tick) {
 }
 
 bool TimingChecker::is_steady_source(NodeId source, NodeId node) const {
+  // Before the first tick, only its answers to fetches show that a player lacks the entries.
+  if (const auto served = served_positions_.find(source); served != served_positions_.end()) {
+    const auto [position, time] = served->second;
+    if (position < restored_release_ && time + kCatchUpTimeout > cluster_.get_time()) return false;
+  }
   return std::max({cluster_.get_host(source).get_process_fault_end(),
                    cluster_.get_host(node).get_process_fault_end(),
                    cluster_.get_network().get_fault_end(source, node),
@@ -133,11 +138,13 @@ void TimingChecker::observe_message(NodeId sender, NodeId destination, const Mes
                                     std::optional<GlobalTime> arrival) {
   if (const auto* fetch = std::get_if<FetchRequest>(&message);
       fetch != nullptr && sink_lacks_prefix_ && destination == rig_.get_sink() &&
-      rig_.get_role(sender) == Role::kPlayer && fetch->positions.front() < restored_release_) {
-    // Before the first tick, this is the only sign that the sender cannot serve its partner.
-    behind_times_[sender.value] = cluster_.get_time();
-    if (!can_fetch_from_voter(sender) && !is_steady_source(rig_.get_partner(sender), sender))
-      unserved_times_[sender.value] = cluster_.get_time();
+      rig_.get_role(sender) == Role::kPlayer && fetch->positions.front() < restored_release_ &&
+      !can_fetch_from_voter(sender) && !is_steady_source(rig_.get_partner(sender), sender)) {
+    unserved_times_[sender.value] = cluster_.get_time();
+  }
+  if (const auto* update = std::get_if<FeedUpdate>(&message);
+      update != nullptr && rig_.get_role(sender) == Role::kPlayer) {
+    served_positions_[sender] = {update->target, cluster_.get_time()};
   }
   if (const auto* reply = std::get_if<AppendReply>(&message))
     append_replies_[sender] = {*reply, arrival.value_or(kNever)};

@@ -57,6 +57,8 @@ class TimingChecker final : public Observer {
   /// The release that the sink restored from a player, and whether it still lacks the other
   /// surfaces' part of the log up to there.
   LogPosition restored_release_;
+  /// The end of each player's log in its last answer to a fetch, and the time of that answer.
+  std::map<NodeId, std::pair<LogPosition, GlobalTime>> served_positions_;
   bool sink_lacks_prefix_ = false;
   /// The last tick at which each voter lacked that position, or each player a good record.
   std::vector<GlobalTime> behind_times_ = std::vector<GlobalTime>(rig_.get_node_count());
