@@ -53,8 +53,8 @@ constexpr auto kReasons = std::to_array<ReasonDescription>({
      "The request followed a media activation that was then refused. Check `cuelock media status`, "
      "then send the request with a new request_id."},
     {RefusalReason::kScheduleFull, "schedule_full", 409,
-     "Too many actions are scheduled for future frames. Cancel some cues or wait until they have "
-     "run, then send the cue with a new request_id."},
+     "Too many actions are scheduled for future frames, or are in this one command. Cancel some "
+     "cues, wait until they have run or split the command, then use a new request_id."},
     {RefusalReason::kUnknownCue, "unknown_cue", 404,
      "The loaded show has no such list or cue number. Check both against `cuelock show export`, or "
      "run `cuelock show load`."},
