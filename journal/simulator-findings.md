@@ -199,8 +199,12 @@ Seeds 7,200,000 to 7,399,999 found the rest:
 - **Commands behind a refused media switch** stay exempt: none of those verbs reads the media version.
 - **An empty partner is no source** (seed 8000173). The sink was erased, the only voter unreachable,
   and both players of a surface had restarted. Only a tick marked a player as behind, so before the
-  first one each counted as the other's source. A fetch from below the restored release now marks it
-  too. The scenario fails with the old check, and requires a picture 250 ms after the voter returns.
+  first one each counted as the other's source. The first attempt also marked a player that fetched
+  from the sink from below the restored release. The seed still failed: the empty partner was cut off
+  from the sink and never fetched. The second attempt replaced that rule, and the seed passes: a player
+  is no source for 250 ms if its last answer to a fetch ended below the restored release. This trusts
+  the position that the player reports. The scenario fails with the original check and requires a
+  picture 250 ms after the voter returns, but does not cut the partner off; only the seed covers that.
 - **Still looser than the promises.** An unserved player may be blank for up to 500 ms after a source
   returns, and any fault on the link to that source excuses it. A restore that only a replaced sink
   acknowledged permits unmuted ticks on the new one until the next command.
