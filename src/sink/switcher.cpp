@@ -32,7 +32,7 @@ Switcher::Switcher(NodeContext& context)
 
 void Switcher::reset_fences(Epoch epoch) {
   std::ranges::fill(fences_, Fence{.epoch = epoch});
-  std::ranges::fill(statuses_, SurfaceStatus{.epoch = epoch});
+  for (auto& status : statuses_) status = {.epoch = epoch, .drained = status.drained};
 }
 
 bool Switcher::receive_record(const Origin& origin, const FrameRecord& record,

@@ -24,7 +24,8 @@ class Switcher {
  public:
   explicit Switcher(NodeContext& context);
 
-  /// Sets every fence to `epoch`, with no holder.
+  /// Sets every fence to `epoch`, with no holder. Drains persist: one can be acknowledged before
+  /// the first tick.
   void reset_fences(Epoch epoch);
   /// `open_tick` is the first tick that had not started when the record arrived. Returns whether
   /// the record is on time and has a valid epoch.

@@ -45,6 +45,12 @@ TEST_F(SwitcherTest, StandbyTakesOverInTheSameTickAndThePrimaryIsFenced) {
   EXPECT_THAT(run_tick({{0, 10, 3}, {1, 20, 2}}), ElementsAre(kStandby, kPresented));
 }
 
+TEST_F(SwitcherTest, DrainBeforeTheFirstTickSurvivesTheFenceReset) {
+  switcher.execute_command(SinkVerb::kDrain, rig.get_player(SurfaceId(0), 0));
+  switcher.reset_fences(Epoch(0));
+  EXPECT_THAT(run_tick({{0, 10, 1}, {1, 20, 2}}), ElementsAre(testing::Ne(kPresented), kPresented));
+}
+
 TEST_F(SwitcherTest, EachEpochIsLeasedToOneIncarnation) {
   EXPECT_THAT(run_tick({{0, 10, 1}, {0, 11, 1}}), ElementsAre(kPresented, kNoLease));
   EXPECT_THAT(run_tick({{0, 11, 1}, {0, 11, 5}}), ElementsAre(kNoLease, kNoLease));
