@@ -209,6 +209,14 @@ Seeds 7,200,000 to 7,399,999 found the rest:
   returns, and any fault on the link to that source excuses it. A restore that only a replaced sink
   acknowledged permits unmuted ticks on the new one until the next command.
 
+## Open
+
+- **Seed 8215248** fails `check_commit_index`: the leader sends a commit index of 451 at 5.264050 s,
+  although entry 452 is synced on its disk and the second follower's reply arrived 0.17 ms earlier.
+  It is the only failure in 15,285 seeds from 8200000; the 100,000 from 8100000 pass. The cause is not
+  established. Two candidates: the check counts a sync or a reply that the leader has not processed
+  yet, or the leader rightly does not count voter-3, whose disk was replaced a second earlier.
+
 ## Known limits
 
 - If the voters and the sink's disk all lose the last release, a sink that has resumed from the
