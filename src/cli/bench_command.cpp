@@ -160,6 +160,11 @@ void add_bench_command(CLI::App& program) {
                   "Media size in full_show, media_recovery, media_refill and large_manifest")
       ->check(CLI::Range(std::uint64_t{1}, kMaxMediaBytes));
   command
+      .add_option("--media-in", rehearsal.media_parent,
+                  "Keep the media below this directory, for example on another disk")
+      ->type_name("DIR")
+      ->check(CLI::ExistingDirectory.description(""));
+  command
       .add_option("--duration", rehearsal.duration_seconds,
                   "Seconds of full_show, sustained_rate or each phase of console_flood")
       ->check(CLI::Range(std::int64_t{1}, kMaxDurationSeconds));

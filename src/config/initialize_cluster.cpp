@@ -165,10 +165,13 @@ Result<> create_cluster(const fs::path& directory, const InitOptions& options) {
   const ClusterConfig config = make_config(directory, options);
   const std::uint64_t media_bytes =
       options.asset_count * config.rig.assets[0].frame_count * kMediaFrameBytes;
-  if (const auto available = fs::space(directory).available; media_bytes > available) {
+  const fs::path& media_parent =
+      options.media_link_target.empty() ? directory : options.media_link_target;
+  if (const auto available = fs::space(media_parent).available; media_bytes > available) {
     return make_error("the sample media needs {} bytes, but {} has {} free", media_bytes,
-                      directory.string(), available);
+                      media_parent.string(), available);
   }
+  if (media_parent != directory) fs::create_directory_symlink(media_parent, directory / "media");
   write_media(config);
   Show show = make_sample_show(config.rig);
   show.surface_groups = options.surface_groups;

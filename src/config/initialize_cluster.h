@@ -21,6 +21,8 @@ struct InitOptions {
   std::size_t asset_count = 16;
   /// The total size of the sample assets. It is rounded up to whole frames and to their minimum.
   std::uint64_t media_bytes = 0;
+  /// If set, an existing directory to which `media` in the cluster directory is a symbolic link.
+  std::filesystem::path media_link_target;
   /// By default the smallest lead of at least 3 frames and 50 ms.
   std::optional<std::int64_t> lead_frames;
   std::int64_t render_window_us = 0;

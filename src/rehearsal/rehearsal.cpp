@@ -55,11 +55,13 @@ class MediaGuard {
 
 Result<ClusterConfig> create_cluster(const std::filesystem::path& directory,
                                      const RehearsalOptions& options,
+                                     const std::optional<TemporaryDirectory>& media_directory,
                                      std::optional<MediaGuard>& media_guard) {
-  if (!options.recovery) return initialize_cluster(directory, options.cluster);
+  auto init_options = options.cluster;
+  if (media_directory) init_options.media_link_target = absolute(media_directory->get_path());
+  if (!options.recovery) return initialize_cluster(directory, init_options);
   const auto [default_bytes, sparse, prepare_cluster] = *options.recovery;
   const auto media_bytes = default_bytes == 0 ? 0 : options.media_bytes.value_or(default_bytes);
-  auto init_options = options.cluster;
   init_options.media_bytes = sparse ? 0 : media_bytes;
   auto config = initialize_cluster(directory, init_options);
   if (!config) return config;
@@ -356,8 +358,10 @@ Result<RehearsalResult> run_rehearsal(const RehearsalOptions& options,
     progress.print_event(fmt::format("The cluster directory is kept: {}", directory.string()));
   };
   progress.reset_timer();
+  std::optional<TemporaryDirectory> media_directory;
+  if (!options.media_parent.empty()) media_directory.emplace(options.media_parent);
   std::optional<MediaGuard> media_guard;
-  const auto config = create_cluster(directory, options, media_guard);
+  const auto config = create_cluster(directory, options, media_directory, media_guard);
   if (!config) return tl::unexpected(config.error());
   const auto& rig = config->rig;
   progress.print_event(
