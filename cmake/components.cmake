@@ -1,7 +1,7 @@
 add_custom_target(unit_tests)
 
 # The components that start threads. The tsan preset runs only their tests.
-set(threaded_components system media runtime transfer control maintenance daemon client)
+set(threaded_components system media runtime transfer control http maintenance daemon client)
 add_custom_target(threaded_tests)
 
 # Defines the library cuelock_<name> from the sources under the current directory, and the test

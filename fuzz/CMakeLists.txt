@@ -2,8 +2,8 @@
 # The parsers are compiled without the servers of their components, which dominate the build time.
 set(parser_patterns
   adapter/console_command adapter/midi_parser
-  control/*_reader control/json_library control/media_json control/name_index
-  control/request_decoder control/request_json control/surface_json control/websocket_frames
+  api/*_reader api/json_library api/media_json api/name_index
+  api/request_decoder api/request_json api/surface_json http/websocket_frames
   msc/*_codec msc/*_translator
   osc/*_codec osc/*_framer osc/*_pattern osc/*_reader osc/*_translator
   timecode/*_codec timecode/*_decoder)

@@ -1,4 +1,4 @@
-#include "control/request_json.h"
+#include "api/request_json.h"
 #include "fuzz_target.h"
 #include "support/protocol_fixtures.h"
 

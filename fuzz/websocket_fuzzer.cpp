@@ -1,5 +1,5 @@
-#include "control/websocket_frames.h"
 #include "fuzz_target.h"
+#include "http/websocket_frames.h"
 
 void cuelock::fuzz_input(std::string_view bytes) {
   constexpr std::size_t kMaxMessageBytes = 300;

@@ -2,7 +2,7 @@
 
 #include "adapter/read_watch.h"
 #include "adapter/stream_reader.h"
-#include "control/reply_json.h"
+#include "api/reply_json.h"
 #include "system/address.h"
 
 namespace cuelock {

@@ -2,12 +2,12 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "api/media_json.h"
 #include "cli/submission.h"
 #include "client/cluster_client.h"
 #include "client/report_format.h"
 #include "client/version_prefix.h"
 #include "config/media_versions.h"
-#include "control/media_json.h"
 
 namespace cuelock {
 namespace {

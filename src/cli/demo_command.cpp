@@ -1,9 +1,9 @@
 #include <fstream>
 
+#include "api/staged_media.h"
 #include "cli/commands.h"
 #include "cli/rehearsal_options.h"
 #include "cli/up_command.h"
-#include "control/staged_media.h"
 #include "rehearsal/demo.h"
 #include "rehearsal/errors.h"
 #include "runtime/scheduling.h"

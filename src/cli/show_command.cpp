@@ -1,10 +1,10 @@
 #include <boost/json/serialize.hpp>
 
+#include "api/reply_json.h"
+#include "api/staged_media.h"
 #include "cli/commands.h"
 #include "client/cluster_client.h"
 #include "client/report_format.h"
-#include "control/reply_json.h"
-#include "control/staged_media.h"
 #include "showfile/cue_sheet.h"
 #include "showfile/show_file.h"
 #include "system/files.h"

@@ -1,9 +1,9 @@
 #include <boost/json/serialize.hpp>
 
+#include "api/json_reader.h"
+#include "api/reply_json.h"
 #include "cli/commands.h"
 #include "client/cluster_client.h"
-#include "control/json_reader.h"
-#include "control/reply_json.h"
 
 namespace cuelock {
 namespace {

@@ -3,11 +3,11 @@
 #include <boost/json/serialize.hpp>
 #include <future>
 
+#include "api/reply_json.h"
+#include "api/request_json.h"
+#include "api/staged_media.h"
 #include "client/cue_file.h"
 #include "client/report_format.h"
-#include "control/reply_json.h"
-#include "control/request_json.h"
-#include "control/staged_media.h"
 
 namespace cuelock {
 namespace {

@@ -1,1 +1,2 @@
-cuelock_add_component(client DEPENDS cuelock_config cuelock_control cuelock_maintenance)
+cuelock_add_component(client
+  DEPENDS cuelock_api cuelock_maintenance OpenSSL::SSL TEST_DEPENDS cuelock_http)

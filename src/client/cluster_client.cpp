@@ -3,15 +3,15 @@
 #include <boost/json/serialize.hpp>
 #include <thread>
 
+#include "api/alarms.h"
+#include "api/http_api.h"
+#include "api/json_reader.h"
+#include "api/reply_json.h"
+#include "api/request_json.h"
+#include "api/staged_media.h"
+#include "api/status_json.h"
+#include "api/surface_json.h"
 #include "client/http_client.h"
-#include "control/alarms.h"
-#include "control/http_api.h"
-#include "control/json_reader.h"
-#include "control/reply_json.h"
-#include "control/request_json.h"
-#include "control/staged_media.h"
-#include "control/status_json.h"
-#include "control/surface_json.h"
 #include "system/clock.h"
 
 namespace cuelock {

@@ -5,10 +5,10 @@
 #include <span>
 #include <vector>
 
+#include "api/http_response.h"
+#include "api/name_index.h"
 #include "client/node_locator.h"
 #include "config/cluster_config.h"
-#include "control/http_response.h"
-#include "control/name_index.h"
 #include "model/message.h"
 #include "model/reply.h"
 #include "model/request.h"

@@ -5,9 +5,9 @@
 #include <random>
 #include <set>
 
-#include "control/http_api.h"
-#include "control/json_reader.h"
-#include "control/request_json.h"
+#include "api/http_api.h"
+#include "api/json_reader.h"
+#include "api/request_json.h"
 #include "system/system_call.h"
 
 namespace cuelock {

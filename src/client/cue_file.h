@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "control/name_index.h"
+#include "api/name_index.h"
 #include "model/request.h"
 
 namespace cuelock {

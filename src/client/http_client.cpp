@@ -8,7 +8,7 @@
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
 
-#include "control/tcp_endpoint.h"
+#include "system/tcp_endpoint.h"
 
 namespace cuelock {
 

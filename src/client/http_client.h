@@ -5,9 +5,9 @@
 #include <string>
 #include <string_view>
 
+#include "api/http_response.h"
 #include "base/result.h"
 #include "base/time.h"
-#include "control/http_response.h"
 
 namespace cuelock {
 

@@ -1,9 +1,9 @@
 #include "client/report_format.h"
 
-#include "control/media_json.h"
-#include "control/reply_json.h"
-#include "control/status_json.h"
-#include "control/surface_json.h"
+#include "api/media_json.h"
+#include "api/reply_json.h"
+#include "api/status_json.h"
+#include "api/surface_json.h"
 
 namespace cuelock {
 namespace {

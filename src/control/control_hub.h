@@ -15,8 +15,8 @@
 #include <memory>
 #include <thread>
 
+#include "api/name_index.h"
 #include "control/attempt_table.h"
-#include "control/name_index.h"
 #include "model/status.h"
 
 namespace boost::asio {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "config/cluster_config.h"
-#include "control/http_server.h"
+#include "http/http_server.h"
 
 namespace cuelock {
 

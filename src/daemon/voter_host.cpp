@@ -1,6 +1,6 @@
 #include "daemon/voter_host.h"
 
-#include "control/staged_media.h"
+#include "api/staged_media.h"
 #include "daemon/http_options.h"
 #include "daemon/sync_monitor.h"
 #include "msc/msc_inputs.h"

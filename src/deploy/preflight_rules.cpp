@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "control/alarms.h"
+#include "api/alarms.h"
 #include "deploy/preflight.h"
 #include "maintenance/host_inspection.h"
 

@@ -5,7 +5,7 @@
 #include <boost/json/value_from.hpp>
 #include <boost/json/value_to.hpp>
 
-#include "control/json_reader.h"
+#include "api/json_reader.h"
 
 namespace cuelock {
 

@@ -3,8 +3,8 @@
 // The commands of docs/msc.md.
 
 #include "adapter/console_command.h"
+#include "api/name_index.h"
 #include "config/control_config.h"
-#include "control/name_index.h"
 #include "msc/msc_codec.h"
 
 namespace cuelock {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "adapter/console_command.h"
-#include "control/name_index.h"
+#include "api/name_index.h"
 #include "osc/osc_message_reader.h"
 
 namespace cuelock {

@@ -1,6 +1,6 @@
 #include "osc/osc_feedback.h"
 
-#include "control/alarms.h"
+#include "api/alarms.h"
 
 namespace cuelock {
 namespace {

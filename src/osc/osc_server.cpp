@@ -2,7 +2,7 @@
 
 #include <boost/json/serialize.hpp>
 
-#include "control/reply_json.h"
+#include "api/reply_json.h"
 #include "system/clock.h"
 
 namespace cuelock {

@@ -3,7 +3,7 @@
 // The address space of docs/osc.md.
 
 #include "adapter/console_command.h"
-#include "control/name_index.h"
+#include "api/name_index.h"
 #include "osc/osc_codec.h"
 
 namespace cuelock {

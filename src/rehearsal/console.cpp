@@ -9,15 +9,15 @@
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "api/http_api.h"
+#include "api/json_reader.h"
+#include "api/reply_json.h"
+#include "api/request_json.h"
 #include "base/invariant.h"
-#include "control/http_api.h"
-#include "control/json_reader.h"
-#include "control/reply_json.h"
-#include "control/request_json.h"
-#include "control/tcp_endpoint.h"
 #include "rehearsal/errors.h"
 #include "runtime/scheduling.h"
 #include "system/clock.h"
+#include "system/tcp_endpoint.h"
 
 namespace cuelock {
 namespace {

@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "api/name_index.h"
 #include "config/cluster_config.h"
-#include "control/name_index.h"
 #include "rehearsal/schedule.h"
 #include "verify/evidence.h"
 

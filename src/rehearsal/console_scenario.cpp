@@ -6,10 +6,10 @@
 #include <future>
 #include <list>
 
-#include "control/tcp_endpoint.h"
 #include "rehearsal/errors.h"
 #include "rehearsal/phase_comparison.h"
 #include "rehearsal/scenario_scripts.h"
+#include "system/tcp_endpoint.h"
 
 namespace cuelock {
 namespace {

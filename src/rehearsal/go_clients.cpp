@@ -5,10 +5,10 @@
 #include <boost/beast/http.hpp>
 #include <boost/beast/websocket/stream.hpp>
 
-#include "control/tcp_endpoint.h"
 #include "osc/osc_codec.h"
 #include "rehearsal/errors.h"
 #include "system/notifier.h"
+#include "system/tcp_endpoint.h"
 
 namespace cuelock {
 namespace {

@@ -7,8 +7,8 @@
 
 #include <kainjow/mustache.hpp>
 
+#include "api/reply_json.h"
 #include "base/invariant.h"
-#include "control/reply_json.h"
 #include "report/plot.h"
 
 namespace cuelock::report {

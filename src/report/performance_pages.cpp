@@ -1,6 +1,6 @@
 #include "report/performance_pages.h"
 
-#include "control/staged_media.h"
+#include "api/staged_media.h"
 #include "report/page.h"
 #include "runtime/frame_log_directory.h"
 #include "verify/cluster_files.h"

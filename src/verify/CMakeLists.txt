@@ -1,1 +1,1 @@
-cuelock_add_component(verify DEPENDS cuelock_control cuelock_runtime cuelock_storage)
+cuelock_add_component(verify DEPENDS cuelock_api cuelock_runtime cuelock_storage)

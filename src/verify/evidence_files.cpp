@@ -3,10 +3,10 @@
 #include <boost/json/serialize.hpp>
 #include <system_error>
 
-#include "control/http_api.h"
-#include "control/json_reader.h"
-#include "control/reply_json.h"
-#include "control/request_json.h"
+#include "api/http_api.h"
+#include "api/json_reader.h"
+#include "api/reply_json.h"
+#include "api/request_json.h"
 #include "system/files.h"
 
 namespace cuelock {

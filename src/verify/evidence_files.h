@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "api/name_index.h"
 #include "base/result.h"
-#include "control/name_index.h"
 #include "verify/evidence.h"
 
 namespace cuelock {

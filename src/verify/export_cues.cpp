@@ -1,7 +1,7 @@
 #include <boost/json/serialize.hpp>
 
-#include "control/request_json.h"
-#include "control/staged_media.h"
+#include "api/request_json.h"
+#include "api/staged_media.h"
 #include "verify/export.h"
 #include "verify/log_checks.h"
 #include "verify/reference_timeline.h"

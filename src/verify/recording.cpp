@@ -1,6 +1,6 @@
 #include "verify/recording.h"
 
-#include "control/staged_media.h"
+#include "api/staged_media.h"
 #include "runtime/frame_log_writer.h"
 #include "verify/cluster_files.h"
 #include "verify/evidence_files.h"

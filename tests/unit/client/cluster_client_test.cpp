@@ -5,8 +5,8 @@
 #include <deque>
 #include <mutex>
 
-#include "control/fixtures.h"
-#include "control/test_server.h"
+#include "api/fixtures.h"
+#include "http/test_server.h"
 
 namespace cuelock {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "control/fixtures.h"
-#include "control/http_api.h"
+#include "api/fixtures.h"
+#include "api/http_api.h"
 #include "system/files.h"
 #include "system/temporary_directory.h"
 

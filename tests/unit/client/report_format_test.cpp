@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "control/fixtures.h"
-#include "control/status_json.h"
+#include "api/fixtures.h"
+#include "api/status_json.h"
 
 namespace cuelock {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "control/fixtures.h"
-#include "control/test_server.h"
+#include "api/fixtures.h"
+#include "control/run_handlers.h"
 
 namespace cuelock {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "control/test_server.h"
+#include "http/test_server.h"
 #include "rehearsal/test_rig.h"
 
 namespace cuelock {

@@ -4,9 +4,9 @@
 
 #include <sstream>
 
+#include "api/json_reader.h"
 #include "base/hash.h"
 #include "config/initialize_cluster.h"
-#include "control/json_reader.h"
 #include "runtime/frame_log_writer.h"
 #include "storage/log_format.h"
 #include "storage/memory_segments.h"

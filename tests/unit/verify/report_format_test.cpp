@@ -1,4 +1,4 @@
-#include "control/json_reader.h"
+#include "api/json_reader.h"
 #include "verify/verifier_fixture.h"
 
 namespace cuelock {

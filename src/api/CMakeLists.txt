@@ -1,0 +1,1 @@
+cuelock_add_component(api DEPENDS cuelock_config Boost::headers simdjson::simdjson)

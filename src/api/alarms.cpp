@@ -1,0 +1,147 @@
+#include "api/alarms.h"
+
+#include <fmt/format.h>
+
+#include "api/reply_json.h"
+#include "api/surface_json.h"
+
+namespace cuelock {
+namespace {
+
+void add_voter_alarm(const ClusterStatus& status, NodeId node, const Rig& rig,
+                     std::vector<Alarm>& alarms) {
+  if (!status.leader) {
+    auto message = fmt::format(
+        "{} knows no leader, so new cues are refused; released cues keep playing. Start or "
+        "reconnect at least {} of the {} voters.",
+        rig.get_node_name(node), (rig.voter_count / 2) + 1, rig.voter_count);
+    if (status.standing.value_or(Standing::kAdmitted) != Standing::kAdmitted) {
+      message +=
+          " This voter is recovering, so an election may need more. If the other voters cannot "
+          "be started, run `cuelock recover`.";
+    }
+    alarms.push_back({"no_quorum", std::move(message)});
+    return;
+  }
+  std::vector<std::string> names;
+  for (const auto voter : rig.list_nodes(Role::kVoter)) {
+    if (!status.healthy_voters[voter.value]) names.push_back(rig.get_node_name(voter));
+  }
+  if (names.empty()) return;
+  alarms.push_back({"voter_unhealthy",
+                    fmt::format("Unreachable or behind the leader: {}. Check each voter's process, "
+                                "disk and network link.",
+                                fmt::join(names, ", "))});
+}
+
+void add_surface_alarms(const ClusterStatus& status, const Rig& rig, std::vector<Alarm>& alarms) {
+  const auto add_alarm = [&](std::string_view code, auto is_affected,
+                             fmt::format_string<std::string> message_format) {
+    std::vector<SurfaceId> surfaces;
+    for (SurfaceId id; id.value < status.surfaces.size(); ++id) {
+      if (!status.out_of_service.contains(id) && is_affected(status.surfaces[id.value])) {
+        surfaces.push_back(id);
+      }
+    }
+    if (surfaces.empty()) return;
+    alarms.push_back({code, fmt::format(message_format, format_surfaces(surfaces, rig))});
+  };
+  add_alarm(
+      "surface_dark", [](const auto& surface) { return surface.dark; },
+      "No player is working for {}. Cues that address a dark surface are refused. Restart the "
+      "players or run `cuelock surface disable NAME`.");
+  add_alarm(
+      "surface_blocks_cues", [](const auto& surface) { return surface.blocks_cues; },
+      "All cues are waiting for {}, where no player receives them or can load their media. Check "
+      "the players or run `cuelock surface disable NAME`.");
+  add_alarm(
+      "content_differs", [](const auto& surface) { return surface.content_differs; },
+      "The players of {} render different content, so a takeover would be visible. Compare their "
+      "media files.");
+  add_alarm(
+      "no_standby", [](const auto& surface) { return !surface.dark && !surface.standby; },
+      "No standby is ready for {}. Start or reconnect the player that is not on air.");
+}
+
+void add_media_alarms(const ClusterStatus& status, const Rig& rig, std::vector<Alarm>& alarms) {
+  const auto add_alarm = [&](std::string_view code, MediaPhase phase,
+                             fmt::format_string<std::string> message_format) {
+    std::vector<NodeId> players;
+    for (const auto& [player, media] : status.players) {
+      if (media.phase == phase) players.push_back(player);
+    }
+    if (players.empty()) return;
+    alarms.push_back({code, fmt::format(message_format, format_players(players, rig))});
+  };
+  add_alarm("media_missing", MediaPhase::kMissing,
+            "The active media version is not staged for {}, which cannot go on air. Run `cuelock "
+            "media stage` on each machine, or `cuelock media rollback`.");
+  add_alarm("media_damaged", MediaPhase::kRepairing,
+            "Damaged media is being repaired on {}. If this persists, no other player has an "
+            "intact copy: stage the version again.");
+}
+
+void add_mute_alarm(MuteState mute, std::vector<Alarm>& alarms) {
+  if (mute == MuteState::kRequested) {
+    alarms.push_back({"muted",
+                      "Every output is black, after a mute or a panic that was not acknowledged in "
+                      "time. Run `cuelock restore` to show the picture."});
+  } else if (mute == MuteState::kAfterRestart) {
+    alarms.push_back(
+        {"muted_after_restart",
+         "The whole rig has restarted, so every output is black. Run `cuelock restore` "
+         "to resume the show. For a new one, first run `cuelock panic`, `cuelock chase "
+         "arm` and `cuelock performance start`."});
+  }
+}
+
+void add_show_alarms(const ShowStatus& status, const Rig& rig, std::vector<Alarm>& alarms) {
+  if (const auto& go = status.refused_go) {
+    alarms.push_back(
+        {"go_refused",
+         fmt::format("The last GO was refused ({}) and will not fire later; the "
+                     "playhead has not moved. {}",
+                     get_reason_code(go->reply.reason), explain_reply(go->reply, rig))});
+  }
+  for (std::size_t index = 0; index < status.lists.size(); ++index) {
+    if (!status.lists[index].rate_mismatch) continue;
+    const auto& list = status.show->lists.at(index);
+    alarms.push_back(
+        {"timecode_rate_mismatch",
+         fmt::format("The timecode source {} does not run at the {} fps of the list {}, "
+                     "so cues may be off by a frame or drift. Set the source to that "
+                     "rate, or correct the show file and load it.",
+                     list.timecode_source, get_rate_name(list.timecode_rate), list.name)});
+  }
+}
+
+}  // namespace
+
+std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node, const Rig& rig) {
+  std::vector<Alarm> alarms;
+  add_voter_alarm(status, node, rig, alarms);
+  // Surface states come from the sink, so they are stale unless it is presenting.
+  if (status.presenting) {
+    add_surface_alarms(status, rig, alarms);
+    add_media_alarms(status, rig, alarms);
+  } else if (node == rig.get_sink()) {
+    alarms.push_back({"sink_not_presenting",
+                      "The sink is waiting for the show time or the cue log. Start or reconnect "
+                      "the voters."});
+  } else {
+    alarms.push_back({"sink_unreachable",
+                      fmt::format("{} has no report that the sink is presenting, so new cues "
+                                  "cannot run. Check the sink's process and network link.",
+                                  rig.get_node_name(node))});
+  }
+  if (status.frame_log_failing) {
+    alarms.push_back({"frame_log_failing",
+                      "The sink is dropping ticks from its frame log; playback is not affected. "
+                      "Free space on the sink's disk or replace it."});
+  }
+  add_mute_alarm(status.mute, alarms);
+  if (status.show) add_show_alarms(*status.show, rig, alarms);
+  return alarms;
+}
+
+}  // namespace cuelock

@@ -1,0 +1,249 @@
+#include "api/request_decoder.h"
+
+#include <fmt/format.h>
+
+#include "showfile/action_fields.h"
+
+namespace cuelock {
+namespace {
+
+constexpr std::string_view kSurfaceExpectation =
+    "a surface of the cluster, a group of the loaded show or \"all\"";
+
+SurfaceSet read_surfaces(FieldReader& reader, const NameIndex& names) {
+  const auto json = reader.read_required<JsonElement>("surfaces");
+  if (!json) return {};
+  if (!json->is_array()) {
+    const auto group = json->is_string() ? names.find_surfaces(*json) : std::nullopt;
+    if (group) return *group;
+    reader.reject_value("surfaces", *json,
+                        fmt::format("an array of names, {}", kSurfaceExpectation));
+    return {};
+  }
+  const auto& rig_surfaces = names.get_rig().surfaces;
+  SurfaceSet surfaces;
+  // Long lists are usually in the order of the rig, and a comparison is cheaper than a lookup.
+  SurfaceId successor;
+  for (std::size_t index = 0; const JsonElement element : simdjson::dom::array(*json)) {
+    const auto name = element.is_string() ? std::string_view(element) : std::string_view();
+    if (successor.value < rig_surfaces.size() && rig_surfaces[successor.value].name == name) {
+      surfaces.insert(std::exchange(successor, successor + 1));
+    } else if (const auto surface = names.find_surface(name)) {
+      surfaces.insert(*surface);
+      successor = *surface + 1;
+    } else if (const auto group = names.find_surfaces(name)) {
+      surfaces = surfaces | *group;
+    } else {
+      reader.reject_value(fmt::format("surfaces[{}]", index), element, kSurfaceExpectation);
+      break;
+    }
+    ++index;
+  }
+  return surfaces;
+}
+
+std::int64_t read_opacity(FieldReader& reader, std::string_view key) {
+  const auto opacity = reader.read_required<double>(key).value_or(0);
+  if (opacity >= 0 && opacity <= 1) return quantize_opacity(opacity);
+  reader.reject_field(key, "from 0 to 1");
+  return 0;
+}
+
+Action read_action(FieldReader& reader, ActionType type, const NameIndex& names) {
+  Action action{.type = type,
+                .surfaces = read_surfaces(reader, names),
+                .layer = static_cast<std::size_t>(reader.read_integer("layer"))};
+  if (type == ActionType::kPlay) {
+    const auto asset = names.find_asset(reader.read_string("asset"));
+    if (!asset) reader.reject_field("asset", "an asset in the media manifest");
+    action.asset = asset.value_or(AssetId());
+    action.loop = reader.read_optional<bool>("loop").value_or(false);
+    action.position_frames = reader.read_optional<std::int64_t>("position_frames").value_or(0);
+  } else if (type == ActionType::kSeek) {
+    action.position_frames = reader.read_integer("position_frames");
+  } else if (type == ActionType::kFade) {
+    action.opacity = read_opacity(reader, "opacity");
+    action.duration_frames = reader.read_integer("duration_frames");
+  } else if (type == ActionType::kLevel) {
+    action.opacity = read_opacity(reader, "level");
+  }
+  return action;
+}
+
+std::vector<Action> read_actions(FieldReader& reader, const NameIndex& names) {
+  return reader.read_objects<Action>("actions", [&](FieldReader& fields) {
+    return read_action(fields, ActionType(fields.read_choice("type", kActionNames)), names);
+  });
+}
+
+std::string read_cue_number(FieldReader& reader, TransportVerb verb) {
+  const bool is_optional = verb == TransportVerb::kGo || verb == TransportVerb::kSetPlayhead;
+  const auto json = is_optional ? reader.read_optional<JsonElement>("cue_number")
+                                : reader.read_required<JsonElement>("cue_number");
+  if (!json) return {};
+  std::string number;
+  if (json->is_string()) number = normalize_cue_number(*json);
+  if (json->is_number()) number = normalize_cue_number(fmt::to_string(double(*json)));
+  // An empty variable in a button's template must not fire whichever cue is next.
+  if (number.empty()) reader.reject_value("cue_number", *json, "a number or a non-empty string");
+  return number;
+}
+
+TransportOperation read_operation(FieldReader& reader, TransportVerb verb, const NameIndex& names) {
+  using enum TransportVerb;
+  TransportOperation operation{verb};
+  if (uses_list(verb)) {
+    operation.list = reader.read_optional<std::string_view>("list").value_or("");
+    if (verb != kBack && verb != kNextPlayhead && verb != kPreviousPlayhead) {
+      operation.cue_number = read_cue_number(reader, verb);
+    }
+  } else if (verb == kActions) {
+    operation.actions = read_actions(reader, names);
+  } else if (verb == kStartPerformance) {
+    operation.performance_name = reader.read_optional<std::string_view>("name").value_or("");
+  }
+  return operation;
+}
+
+TransportCommand read_operations(FieldReader& reader, const NameIndex& names) {
+  std::array<std::string_view, static_cast<std::size_t>(TransportVerb::kAnchor)> verb_names;
+  for (std::size_t index = 0; index < verb_names.size(); ++index) {
+    verb_names.at(index) = get_verb_name(TransportVerb(index));
+  }
+  return {reader.read_objects<TransportOperation>("operations", [&](FieldReader& fields) {
+    return read_operation(fields, TransportVerb(fields.read_choice("verb", verb_names)), names);
+  })};
+}
+
+ServiceChange read_service_change(FieldReader& reader, const NameIndex& names) {
+  const auto surface = names.find_surface(reader.read_string("surface"));
+  if (!surface) reader.reject_field("surface", "a surface of the cluster");
+  return {surface.value_or(SurfaceId()), reader.read_required<bool>("in_service").value_or(false)};
+}
+
+MediaSwitch read_media_switch(FieldReader& reader, const NameIndex& names) {
+  const auto version = parse_media_version(reader.read_string("media_version"));
+  if (!version) reader.reject_field("media_version", "a string of 16 hexadecimal digits");
+  if (const auto* media = version ? names.find_media_switch(*version) : nullptr) return *media;
+  reader.reject_field("media_version", "a staged version");
+  return {};
+}
+
+Command read_command(FieldReader& reader, const Route& route, const NameIndex& names) {
+  using enum Endpoint;
+  if (route.endpoint == kCues) return Cue{read_actions(reader, names)};
+  if (route.endpoint == kVerb) return TransportCommand{{read_operation(reader, route.verb, names)}};
+  if (route.endpoint == kTransport) return read_operations(reader, names);
+  if (route.endpoint == kService) return read_service_change(reader, names);
+  if (route.endpoint == kMedia) return read_media_switch(reader, names);
+  return Cancel{std::string(reader.read_string("target_request_id"))};
+}
+
+InvalidRequest describe_invalid_request(JsonElement json, Error error, const NameIndex& names) {
+  FieldReader reader(json);
+  const auto request_id = reader.read_string("request_id");
+  const auto version = parse_media_version(reader.read_string("media_version"));
+  const bool is_final = !error.message.ends_with(kSurfaceExpectation);
+  return {std::move(error), std::string(request_id.size() <= kMaxIdentifierBytes ? request_id : ""),
+          version && names.find_media_switch(*version) == nullptr ? version : std::nullopt,
+          is_final};
+}
+
+}  // namespace
+
+Result<Request> decode_body(const Route& route, JsonElement json, const NameIndex& names,
+                            const RequestDefaults& defaults) {
+  FieldReader reader(json);
+  Request request{.command = read_command(reader, route, names)};
+  if (defaults.request_id.empty() || reader.has_field("request_id")) {
+    request.request_id = reader.read_string("request_id");
+  } else {
+    request.request_id = defaults.request_id;
+    request.console = defaults.console;
+  }
+  if (const auto name = reader.read_optional<std::string_view>("console")) request.console = *name;
+  if (route.endpoint != Endpoint::kService) {
+    if (const auto frame = reader.read_optional<std::int64_t>("at_frame")) {
+      request.at_frame = ShowFrame(*frame);
+    }
+    request.delay_frames = reader.read_optional<std::int64_t>("delay_frames");
+    request.max_delay_frames =
+        reader.read_optional<std::int64_t>("max_delay_frames").value_or(kDefaultMaxDelayFrames);
+  }
+  const auto result =
+      reader.finish_reading().and_then([&] { return validate_request(request, names.get_rig()); });
+  if (!result) return tl::unexpected(result.error());
+  return request;
+}
+
+RequestBatch decode_batch(const Route& route, JsonElement json, const NameIndex& names,
+                          const RequestDefaults& defaults) {
+  RequestBatch batch;
+  const auto add_request = [&](JsonElement element) {
+    auto request = decode_body(route, element, names, defaults);
+    if (request) {
+      batch.requests.emplace_back(std::move(*request));
+    } else {
+      batch.requests.emplace_back(tl::unexpect,
+                                  describe_invalid_request(element, request.error(), names));
+      batch.has_invalid_request = true;
+    }
+  };
+  if (route.endpoint != Endpoint::kCues || !json.is_array()) {
+    add_request(json);
+    return batch;
+  }
+  const simdjson::dom::array elements = json;
+  batch.array_length = elements.size();
+  if (elements.size() > kMaxArrayLength) return batch;
+  batch.requests.reserve(elements.size());
+  for (const JsonElement element : elements) add_request(element);
+  return batch;
+}
+
+const Route& infer_route(JsonElement json) {
+  FieldReader reader(json);
+  if (reader.has_field("target_request_id")) return get_route(Endpoint::kCancel);
+  if (reader.has_field("media_version")) return get_route(Endpoint::kMedia);
+  if (reader.has_field("in_service")) return get_route(Endpoint::kService);
+  return get_route(reader.has_field("operations") ? Endpoint::kTransport : Endpoint::kCues);
+}
+
+Result<SinkCommand> decode_sink_command(const Route& route, JsonElement json,
+                                        const NameIndex& names) {
+  // No mistake in a body may prevent a mute.
+  if (route.endpoint == Endpoint::kMute) return SinkCommand{SinkVerb::kMute};
+  if (route.endpoint == Endpoint::kRestore) return SinkCommand{SinkVerb::kRestore};
+  FieldReader reader(json);
+  SinkCommand command{SinkVerb::kTakeOver,
+                      names.find_node(reader.read_string("player")).value_or(NodeId())};
+  if (names.get_rig().get_role(command.player) != Role::kPlayer) {
+    reader.reject_field("player", "a player of the cluster");
+  }
+  if (route.endpoint == Endpoint::kDrain) {
+    const bool drained = reader.read_required<bool>("drained").value_or(false);
+    command.verb = drained ? SinkVerb::kDrain : SinkVerb::kUndrain;
+  }
+  return reader.finish_reading().map([&] { return command; });
+}
+
+Result<std::vector<Action>> decode_levels(JsonElement json, const NameIndex& names) {
+  std::vector<Action> actions;
+  const auto add_level = [&](JsonElement element) {
+    FieldReader reader(element);
+    actions.push_back(read_action(reader, ActionType::kLevel, names));
+    return reader.finish_reading();
+  };
+  if (json.is_array()) {
+    for (const JsonElement element : simdjson::dom::array(json)) {
+      if (const auto result = add_level(element); !result) {
+        return make_error("[{}].{}", actions.size() - 1, result.error().message);
+      }
+    }
+  } else if (const auto result = add_level(json); !result) {
+    return tl::unexpected(result.error());
+  }
+  return validate_actions(actions, names.get_rig()).map([&] { return std::move(actions); });
+}
+
+}  // namespace cuelock

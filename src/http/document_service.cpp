@@ -1,0 +1,175 @@
+#include "http/document_service.h"
+
+#include <boost/json/serialize.hpp>
+
+#include "api/reply_json.h"
+#include "api/show_json.h"
+#include "api/status_json.h"
+#include "api/surface_json.h"
+#include "http/metrics.h"
+#include "showfile/show_file.h"
+#include "system/clock.h"
+
+namespace cuelock {
+namespace {
+
+SharedText share_text(std::string text) {
+  return std::make_shared<const std::string>(std::move(text));
+}
+
+SharedText load_openapi_description() {
+  const std::map<std::string_view, std::string> content_by_name{
+#include "openapi.inc"
+  };
+  return share_text(content_by_name.at("openapi.json"));
+}
+
+boost::json::object encode_rig(const Rig& rig, NodeId node, const std::vector<NodeUrl>& urls) {
+  const auto [numerator, denominator] = rig.frame_rate;
+  boost::json::object json{
+      {"node", rig.get_node_name(node)},
+      {"frame_rate", format_frame_rate(rig.frame_rate)},
+      {"frames_per_second", static_cast<double>(numerator) / static_cast<double>(denominator)},
+      {"lead_frames", rig.lead_frames},
+      {"voters", boost::json::array()},
+      {"spares", boost::json::array()}};
+  for (const auto& [name, role, url] : urls) {
+    boost::json::object entry{{"name", name}, {"http_url", url}};
+    if (role == Role::kSink) {
+      json["sink"] = std::move(entry);
+    } else {
+      json[role == Role::kVoter ? "voters" : "spares"].as_array().emplace_back(std::move(entry));
+    }
+  }
+  auto& surfaces = json["surfaces"].emplace_array();
+  for (const auto& surface : rig.surfaces) {
+    const SurfaceId id(surfaces.size());
+    const std::array players{rig.get_player(id, 0), rig.get_player(id, 1)};
+    surfaces.push_back({{"name", surface.name},
+                        {"optional", surface.optional},
+                        {"output_delay_frames", surface.output_delay_frames},
+                        {"players", encode_players(players, rig)}});
+  }
+  return json;
+}
+
+HttpResponse make_json_response(const boost::json::object& json) {
+  return {.shared_body = share_text(serialize(json))};
+}
+
+HttpResponse make_show_file_response(const Show& show, const Rig& rig) {
+  if (const auto valid = validate_show(show, rig); !valid) {
+    return make_refusal_response(
+        503, kManifestMissingCode,
+        fmt::format("This voter lacks a media manifest that the show uses ({}). Ask another voter.",
+                    valid.error().message));
+  }
+  return {.shared_body = share_text(format_show(show, rig)), .content_type = "application/toml"};
+}
+
+}  // namespace
+
+DocumentService::DocumentService(ControlHub& hub, const HttpServerOptions& options)
+    : hub_(hub),
+      rig_json_(
+          share_text(serialize(encode_rig(hub.get_rig(), hub.get_node(), options.node_urls)))),
+      openapi_json_(load_openapi_description()),
+      status_thread_(hub, "status"),
+      show_thread_(hub, "show") {}
+
+void DocumentService::serve_document(Endpoint endpoint, Responder responder) {
+  if (endpoint == Endpoint::kRig) return responder({.shared_body = rig_json_});
+  if (endpoint == Endpoint::kOpenApi) return responder({.shared_body = openapi_json_});
+  documents_[endpoint].waiting_responders.push_back(std::move(responder));
+  start_encoding(endpoint);
+}
+
+void DocumentService::start_encoding(Endpoint endpoint) {
+  auto& document = documents_[endpoint];
+  if (!document.current_responders.empty() || document.waiting_responders.empty()) return;
+  document.current_responders.swap(document.waiting_responders);
+  if (endpoint == Endpoint::kStatus || endpoint == Endpoint::kMetrics) {
+    encode_status_document(endpoint);
+  } else if (document.cached_show.lock() == hub_.get_show()) {
+    finish_encoding(endpoint, document.cached_response);
+  } else {
+    encode_show_document(endpoint);
+  }
+}
+
+void DocumentService::encode_status_document(Endpoint endpoint) {
+  hub_.query_status([this, endpoint](const std::shared_ptr<const StatusUpdate>& update) {
+    status_thread_.post_computation(
+        [endpoint, update, counters = hub_.get_counters(), node = hub_.get_node(),
+         &rig = hub_.get_rig()] {
+          if (endpoint == Endpoint::kStatus) {
+            return make_json_response(encode_status(update->status, node, rig));
+          }
+          return HttpResponse{
+              .shared_body = share_text(format_metrics(update->status, counters, node, rig)),
+              .content_type = "text/plain; version=0.0.4; charset=utf-8"};
+        },
+        [this, endpoint](const HttpResponse& response) { finish_encoding(endpoint, response); });
+  });
+}
+
+void DocumentService::encode_show_document(Endpoint endpoint) {
+  const auto show = hub_.get_show();
+  if (endpoint == Endpoint::kShowFile) hub_.reload_media_names();
+  show_thread_.post_computation(
+      [endpoint, show, rig = hub_.get_names().get_rig()] {
+        return endpoint == Endpoint::kShow ? make_json_response(encode_show(*show, rig))
+                                           : make_show_file_response(*show, rig);
+      },
+      [this, endpoint, show](const HttpResponse& response) {
+        if (response.shared_body) {
+          documents_[endpoint].cached_response = response;
+          documents_[endpoint].cached_show = show;
+        }
+        finish_encoding(endpoint, response);
+      });
+}
+
+void DocumentService::finish_encoding(Endpoint endpoint, const HttpResponse& response) {
+  for (const auto& responder : std::exchange(documents_[endpoint].current_responders, {})) {
+    responder(response);
+  }
+  start_encoding(endpoint);
+}
+
+void DocumentService::load_show(std::string text, Responder responder) {
+  if (load_responder_) {
+    return responder(make_refusal_response(503, "overloaded",
+                                           "This voter is loading another show. Retry later."));
+  }
+  load_responder_ = std::move(responder);
+  hub_.reload_media_names();
+  show_thread_.post_computation(
+      [text = std::move(text), rig = hub_.get_names().get_rig(),
+       request_id = hub_.generate_request_id("show")] {
+        return parse_show(text, rig).map(
+            [&](const Show& show) { return split_show(show, request_id, /*console=*/""); });
+      },
+      [this](Result<std::vector<Request>> parts) {
+        if (!parts) {
+          return std::exchange(load_responder_, {})(
+              make_refusal_response(400, "invalid_show", parts.error().message));
+        }
+        show_parts_ = std::move(*parts);
+        submit_show_part(0);
+      });
+}
+
+void DocumentService::submit_show_part(std::size_t index) {
+  auto on_reply = [this, index, request_id = show_parts_.back().request_id](const Reply& reply) {
+    if (reply.status == ReplyStatus::kAcknowledged && index + 1 < show_parts_.size()) {
+      return submit_show_part(index + 1);
+    }
+    show_parts_.clear();
+    std::exchange(load_responder_, {})(
+        {get_http_status(reply), serialize(encode_reply(request_id, reply, hub_.get_rig()))});
+  };
+  hub_.submit_request(show_parts_[index], read_monotonic_clock(), std::move(on_reply));
+}
+
+}  // namespace cuelock

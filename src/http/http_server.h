@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "api/http_api.h"
+#include "config/tls_files.h"
+#include "control/control_hub.h"
+
+namespace cuelock {
+
+struct NodeUrl {
+  std::string name;
+  Role role = Role::kVoter;
+  std::string url;
+};
+
+struct HttpServerOptions {
+  /// An IPv4 address or a name.
+  std::string host;
+  /// 0 selects a free port.
+  std::uint16_t port = 0;
+  std::string operator_token;
+  std::string viewer_token;
+  /// The voters and the sink. Only their web pages may use this server.
+  std::vector<NodeUrl> node_urls;
+  std::optional<TlsFiles> tls;
+  std::size_t max_connection_count = kMaxConnectionCount;
+  Duration receive_timeout = kReceiveTimeout;
+};
+
+/// The hub's adapter for HTTP and WebSocket, on a voter or the sink.
+class HttpServer {
+ public:
+  /// Listens, or throws std::runtime_error.
+  HttpServer(ControlHub& hub, const HttpServerOptions& options);
+  HttpServer(const HttpServer&) = delete;
+  HttpServer& operator=(const HttpServer&) = delete;
+  ~HttpServer();
+
+  [[nodiscard]] std::uint16_t get_port() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,207 @@
+#include "http/request_dispatcher.h"
+
+#include <boost/json/serialize.hpp>
+
+#include "api/reply_json.h"
+
+namespace cuelock {
+namespace {
+
+constexpr const char* kAcceptedBody = R"({"status":"accepted"})";
+
+HttpResponse make_invalid_response(const InvalidRequest& request,
+                                   std::optional<MediaVersion> missing_version) {
+  auto json = missing_version
+                  ? encode_missing_manifest(*missing_version, request.error)
+                  : encode_refusal("invalid_request", request.error.message, request.is_final);
+  json["request_id"] =
+      request.request_id.empty() ? nullptr : boost::json::value(request.request_id);
+  return {missing_version ? 503U : 400U, serialize(json)};
+}
+
+}  // namespace
+
+/// Collects the results of one body. All ids share one buffer and all results another, so a cue
+/// needs no allocation of its own.
+class RequestDispatcher::PendingResponse {
+ public:
+  PendingResponse(RequestDispatcher& dispatcher, Responder responder, const RequestBatch& batch)
+      : dispatcher_(dispatcher),
+        responder_(std::move(responder)),
+        is_array_(batch.array_length.has_value()),
+        missing_count_(batch.requests.size()),
+        extents_(missing_count_) {
+    constexpr std::size_t kTypicalResultBytes = 192;
+    results_.reserve(missing_count_ * kTypicalResultBytes);
+  }
+
+  /// `response` is an iterator of the dispatcher's list. The handler fits in a std::function.
+  static ReplyHandler make_handler(std::list<PendingResponse>::iterator response, std::size_t index,
+                                   std::string_view request_id) {
+    response->extents_[index] = {response->request_ids_.size(), request_id.size()};
+    response->request_ids_ += request_id;
+    return [response, index](const Reply& reply) {
+      response->set_reply(index, reply);
+      if (response->is_complete()) response->dispatcher_.responses_.erase(response);
+    };
+  }
+
+  void set_refusal(std::size_t index, const HttpResponse& refusal) {
+    const auto offset = results_.size();
+    results_ += refusal.body;
+    finish_result(index, offset, refusal.status);
+  }
+
+  [[nodiscard]] bool is_complete() const { return missing_count_ == 0; }
+
+ private:
+  struct Extent {
+    std::size_t offset = 0;
+    std::size_t size = 0;
+  };
+
+  void set_reply(std::size_t index, const Reply& reply) {
+    const auto offset = results_.size();
+    append_reply(
+        std::string_view(request_ids_).substr(extents_[index].offset, extents_[index].size), reply,
+        dispatcher_.hub_.get_rig(), results_);
+    finish_result(index, offset, get_http_status(reply));
+  }
+
+  void finish_result(std::size_t index, std::size_t result_offset, unsigned http_status) {
+    extents_[index] = {result_offset, results_.size() - result_offset};
+    if (--missing_count_ > 0) return;
+    if (!is_array_) return responder_({http_status, std::move(results_)});
+    std::string body = "[";
+    body.reserve(results_.size() + extents_.size() + 1);
+    for (const auto& [offset, size] : extents_) body.append(results_, offset, size) += ',';
+    body.back() = ']';
+    responder_({200, std::move(body)});
+  }
+
+  RequestDispatcher& dispatcher_;
+  Responder responder_;
+  bool is_array_;
+  std::size_t missing_count_;
+  /// Of each request: its part of `request_ids_` until it has a result, then of `results_`.
+  boost::container::small_vector<Extent, 1> extents_;
+  std::string request_ids_;
+  std::string results_;
+};
+
+RequestDispatcher::RequestDispatcher(ControlHub& hub, DocumentService& documents)
+    : hub_(hub), documents_(documents), large_body_thread_(hub, "large-bodies") {}
+
+RequestDispatcher::~RequestDispatcher() = default;
+
+void RequestDispatcher::dispatch_text(const Route& route, std::string body, const Caller& caller,
+                                      Responder responder) {
+  using enum Endpoint;
+  if (route.endpoint == kLoadShow) {
+    documents_.load_show(std::move(body), std::move(responder));
+  } else if (!route.reads_json() || (route.endpoint == kVerb && body.empty())) {
+    dispatch_json(route, std::nullopt, caller, std::move(responder));
+  } else if (body.size() > kMaxInlineBodyBytes) {
+    decode_large_body(route, std::move(body), caller, std::move(responder));
+  } else if (const auto json = parser_.parse_document(body)) {
+    dispatch_json(route, *json, caller, std::move(responder));
+  } else {
+    responder(make_refusal_response(400, "invalid_json", json.error().message));
+  }
+}
+
+void RequestDispatcher::dispatch_json(const Route& route, std::optional<JsonElement> body,
+                                      const Caller& caller, Responder responder) {
+  using enum Endpoint;
+  if (!route.changes_state())
+    return documents_.serve_document(route.endpoint, std::move(responder));
+  const auto json = body ? *body : parser_.parse_document("{}").value();
+  if (route.is_sink_command()) {
+    submit_sink_command(route, json, std::move(responder));
+  } else if (route.endpoint == kRecover) {
+    hub_.force_recovery();
+    responder({202, kAcceptedBody});
+  } else if (route.endpoint == kLevels) {
+    responder(submit_levels(json));
+  } else {
+    const auto defaults = make_defaults(route, caller);
+    auto batch = decode_batch(route, json, hub_.get_names(), defaults);
+    // A request may name a newly staged version or asset. Valid requests never read the disk.
+    if (batch.has_invalid_request && hub_.reload_media_names()) {
+      batch = decode_batch(route, json, hub_.get_names(), defaults);
+    }
+    submit_batch(route, std::move(batch), caller, std::move(responder));
+  }
+}
+
+void RequestDispatcher::decode_large_body(const Route& route, std::string body,
+                                          const Caller& caller, Responder responder) {
+  if (!route.is_logged()) {
+    return responder(make_oversize_response(kMaxInlineBodyBytes));
+  }
+  if (large_body_thread_.get_job_count() >= kMaxLargeBodyCount) {
+    return responder(make_refusal_response(503, "overloaded",
+                                           "Too many large bodies await decoding. Retry later."));
+  }
+  hub_.reload_media_names();
+  large_body_thread_.post_computation(
+      [&route, body = std::move(body), names = hub_.get_names(),
+       defaults = make_defaults(route, caller)] {
+        return JsonParser().parse_document(body).map(
+            [&](JsonElement json) { return decode_batch(route, json, names, defaults); });
+      },
+      [this, &route, caller, responder = std::move(responder)](Result<RequestBatch> batch) {
+        if (batch) return submit_batch(route, std::move(*batch), caller, responder);
+        responder(make_refusal_response(400, "invalid_json", batch.error().message));
+      });
+}
+
+RequestDefaults RequestDispatcher::make_defaults(const Route& route, const Caller& caller) {
+  if (route.endpoint != Endpoint::kVerb && route.endpoint != Endpoint::kTransport) return {};
+  return {hub_.generate_request_id("http"), caller.address};
+}
+
+void RequestDispatcher::submit_batch(const Route& route, RequestBatch batch, const Caller& caller,
+                                     Responder responder) {
+  if (batch.array_length > kMaxArrayLength) {
+    return responder(make_refusal_response(413, "too_large",
+                                           fmt::format("The array has {} cues; the limit is {}.",
+                                                       *batch.array_length, kMaxArrayLength)));
+  }
+  if (batch.requests.empty()) return responder({200, "[]"});
+  const auto response = responses_.emplace(responses_.end(), *this, std::move(responder), batch);
+  for (std::size_t index = 0; index < batch.requests.size(); ++index) {
+    if (auto& request = batch.requests[index]) {
+      auto handler = PendingResponse::make_handler(response, index, request->request_id);
+      hub_.submit_request(*request, caller.arrival, std::move(handler), caller.connection_id);
+    } else {
+      auto version =
+          route.endpoint == Endpoint::kMedia ? request.error().missing_version : std::nullopt;
+      if (route.endpoint == Endpoint::kCues || route.endpoint == Endpoint::kTransport) {
+        version = hub_.find_missing_manifest();
+      }
+      response->set_refusal(index, make_invalid_response(request.error(), version));
+    }
+  }
+  if (response->is_complete()) responses_.erase(response);
+}
+
+void RequestDispatcher::submit_sink_command(const Route& route, JsonElement body,
+                                            Responder responder) {
+  const auto command = decode_sink_command(route, body, hub_.get_names());
+  if (!command) return responder(make_invalid_response({command.error()}, std::nullopt));
+  auto on_reply = [this, verb = command->verb,
+                   responder = std::move(responder)](const Reply& reply) {
+    responder({get_http_status(reply), serialize(encode_sink_reply(verb, reply, hub_.get_rig()))});
+  };
+  hub_.submit_sink_command(command->verb, command->player, std::move(on_reply));
+}
+
+HttpResponse RequestDispatcher::submit_levels(JsonElement body) {
+  const auto actions = decode_levels(body, hub_.get_names());
+  if (!actions) return make_invalid_response({actions.error()}, std::nullopt);
+  for (const auto& action : *actions) hub_.submit_level(action);
+  return {202, kAcceptedBody};
+}
+
+}  // namespace cuelock

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <list>
+
+#include "api/request_decoder.h"
+#include "http/document_service.h"
+
+namespace cuelock {
+
+/// The sender of one HTTP request or WebSocket message.
+struct Caller {
+  std::uint64_t connection_id = 0;
+  std::string address;
+  LocalTime arrival = kDistantPast;
+};
+
+/// Executes permitted requests through the hub, and turns the answers into responses.
+class RequestDispatcher {
+ public:
+  RequestDispatcher(ControlHub& hub, DocumentService& documents);
+  ~RequestDispatcher();
+
+  void dispatch_text(const Route& route, std::string body, const Caller& caller,
+                     Responder responder);
+  /// For any route with a JSON body. An unset `body` counts as an empty object.
+  void dispatch_json(const Route& route, std::optional<JsonElement> body, const Caller& caller,
+                     Responder responder);
+  /// The control thread's parser. Sharing it keeps its buffers in the cache.
+  [[nodiscard]] JsonParser& get_parser() { return parser_; }
+
+ private:
+  class PendingResponse;
+
+  void decode_large_body(const Route& route, std::string body, const Caller& caller,
+                         Responder responder);
+  [[nodiscard]] RequestDefaults make_defaults(const Route& route, const Caller& caller);
+  void submit_batch(const Route& route, RequestBatch batch, const Caller& caller,
+                    Responder responder);
+  void submit_sink_command(const Route& route, JsonElement body, Responder responder);
+  [[nodiscard]] HttpResponse submit_levels(JsonElement body);
+
+  ControlHub& hub_;
+  DocumentService& documents_;
+  JsonParser parser_;
+  std::list<PendingResponse> responses_;
+  BackgroundThread large_body_thread_;
+};
+
+}  // namespace cuelock

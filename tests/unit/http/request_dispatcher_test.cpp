@@ -1,0 +1,103 @@
+#include "http/request_dispatcher.h"
+
+#include <gmock/gmock.h>
+
+#include "api/fixtures.h"
+#include "http/test_server.h"
+
+namespace cuelock {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr MediaVersion kVersion{0xabc};
+constexpr std::string_view kActivation =
+    R"({"request_id": "a", "media_version": "0000000000000abc"})";
+
+class DispatchTest : public testing::Test {
+ protected:
+  /// The request that reaches the voter. Without one, `response` is the refusal.
+  std::optional<Request> post_body(Endpoint endpoint, std::string_view body) {
+    dispatcher.dispatch_text(get_route(endpoint), std::string(body), {},
+                             [this](HttpResponse actual) { response = std::move(actual); });
+    run_handlers(hub);
+    const auto attempts = hub.take_input().attempts;
+    return attempts.empty() ? std::nullopt : std::optional(attempts.front().request.to_request());
+  }
+
+  std::optional<Request> post_play(std::string_view asset, int position) {
+    return post_body(Endpoint::kCues, fmt::format(R"({{"request_id": "a", "actions": [{{
+        "type": "play", "surfaces": "all", "layer": 0, "asset": "{}", "position_frames": {}}}]}})",
+                                                  asset, position));
+  }
+
+  const Rig rig = make_control_rig();
+  const std::vector<Asset> assets{
+      {"asset-0", 0}, {"asset-1", 10}, {"asset-2", 600}, {"asset-3", 600}, {"encore", 90}};
+  bool staged = false;
+  HttpResponse response;
+  ControlHub hub{rig,
+                 NodeId(0),
+                 {[] {},
+                  [this](NameIndex& names) {
+                    if (staged) names.add_media_version(kVersion, assets);
+                  }}};
+  DocumentService documents{hub, {}};
+  RequestDispatcher dispatcher{hub, documents};
+};
+
+TEST_F(DispatchTest, BuildsTheSwitchOnceTheManifestIsStaged) {
+  EXPECT_FALSE(post_body(Endpoint::kMedia, kActivation));
+  EXPECT_EQ(response.status, 503);
+  EXPECT_THAT(response.body, HasSubstr("no manifest of media version 0000000000000abc"));
+  staged = true;
+  const Request expected{"a", "",
+                         MediaSwitch{kVersion, {0, 10, 600, 600, 90}, rig.get_all_surfaces()}};
+  EXPECT_TRUE(post_body(Endpoint::kMedia, kActivation) == expected);
+}
+
+TEST_F(DispatchTest, RejectsAMalformedVersion) {
+  EXPECT_FALSE(post_body(Endpoint::kMedia, R"({"request_id": "a", "media_version": "abc"})"));
+  EXPECT_EQ(response.status, 400);
+  EXPECT_THAT(response.body, HasSubstr("16 hexadecimal digits"));
+}
+
+TEST_F(DispatchTest, ResolvesAnAddedAssetBeforeThisVoterLearnsOfTheSwitch) {
+  EXPECT_FALSE(post_play("encore", 0));
+  staged = true;
+  EXPECT_TRUE(post_play("encore", 89));
+  EXPECT_FALSE(post_play("encore", 90));
+}
+
+TEST_F(DispatchTest, ForwardsRetriesOfRemovedAndShortenedAssetsUnchanged) {
+  const auto removed = post_play("asset-0", 0);
+  const auto shortened = post_play("asset-1", 599);
+  ASSERT_TRUE(removed && shortened);
+  staged = true;
+  hub.deliver_media_version(kVersion);
+  run_handlers(hub);
+  EXPECT_TRUE(post_play("asset-0", 0) == removed);
+  EXPECT_TRUE(post_play("asset-1", 599) == shortened);
+}
+
+TEST_F(DispatchTest, GivesNoFinalRefusalWithoutTheActiveManifest) {
+  hub.deliver_media_version(kVersion);
+  run_handlers(hub);
+  EXPECT_TRUE(post_play("asset-2", 0));
+  EXPECT_FALSE(post_play("encore", 0));
+  EXPECT_THAT(response.body, HasSubstr(R"("reason":"manifest_missing","final":false)"));
+}
+
+TEST_F(DispatchTest, GivesNoFinalRefusalForAGroupThatThisVoterDoesNotKnow) {
+  constexpr std::string_view kCue =
+      R"({"request_id": "a", "actions": [{"type": "stop", "surfaces": ["wall"], "layer": 99}]})";
+  EXPECT_FALSE(post_body(Endpoint::kCues, kCue));
+  EXPECT_THAT(response.body, HasSubstr(R"("reason":"invalid_request","final":false)"));
+  hub.deliver_show(make_show_status().show);
+  run_handlers(hub);
+  EXPECT_FALSE(post_body(Endpoint::kCues, kCue));
+  EXPECT_THAT(response.body, HasSubstr(R"("final":true,"message":"actions[0].layer)"));
+}
+
+}  // namespace
+}  // namespace cuelock
