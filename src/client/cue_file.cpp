@@ -1,6 +1,5 @@
 #include "client/cue_file.h"
 
-#include <boost/locale/encoding_utf.hpp>
 #include <fstream>
 #include <random>
 #include <set>
@@ -8,6 +7,7 @@
 #include "api/http_api.h"
 #include "api/json_reader.h"
 #include "api/request_json.h"
+#include "parsing/unicode.h"
 #include "system/system_call.h"
 
 namespace cuelock {
@@ -23,20 +23,6 @@ Result<std::string> read_stream(const std::filesystem::path& path) {
   if (!stream.eof()) return make_error("{}", describe_errno());
   bytes.resize(stream.gcount());
   return bytes;
-}
-
-/// Windows tools save UTF-16 with a byte-order mark.
-std::string convert_to_utf8(const std::string& bytes) {
-  const bool is_little_endian = bytes.starts_with("\xFF\xFE");
-  if (!is_little_endian && !bytes.starts_with("\xFE\xFF")) return bytes;
-  std::u16string units;
-  for (std::size_t offset = 2; offset + 1 < bytes.size(); offset += 2) {
-    const auto first = static_cast<unsigned char>(bytes[offset]);
-    const auto second = static_cast<unsigned char>(bytes[offset + 1]);
-    units +=
-        static_cast<char16_t>(is_little_endian ? (second << 8) | first : (first << 8) | second);
-  }
-  return boost::locale::conv::utf_to_utf<char>(units);
 }
 
 boost::json::array flatten_documents(const boost::json::array& documents) {
@@ -88,7 +74,7 @@ Result<std::vector<Request>> read_cue_file(const std::filesystem::path& path,
                                            const boost::json::object& overrides,
                                            const NameIndex& names) {
   auto requests = read_stream(path)
-                      .map(convert_to_utf8)
+                      .and_then([](const auto& bytes) { return decode_text(bytes, "UTF-8"); })
                       .and_then(parse_json_sequence)
                       .and_then([&](const auto& documents) {
                         return decode_cues(flatten_documents(documents), overrides, names);

@@ -58,6 +58,7 @@ TEST(CueFile, NamesTheFileAndTheCauseOfAnError) {
       {"", "the file has 0 cues"},
       {std::string(kMaxBodyBytes + 1, ' '), "the file exceeds"},
       {kFirstCue + "\n\n{oops}", "invalid JSON at line 3, column 2"},
+      {std::string("\xFF\xFE[\0\0\xD8]\0", 8), "line 1 is not valid UTF-16"},
       {kFirstCue + "{}", "cue 2: actions is missing"},
       {kFirstCue + kFirstCue, R"(cue 2: request_id "a" is used by an earlier cue)"}};
   for (const auto& [text, expected] : cases) {
