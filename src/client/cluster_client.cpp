@@ -252,7 +252,9 @@ Result<HttpResponse> ClusterClient::call_node(NodeId node, std::string_view path
   if (response) return response;
   locator_.refresh_location(node);
   const auto& successor = locator_.locate_node(node);
-  if (successor.id == server.id) return response;
+  // A POST to a voter may have run, which a refusal by the successor would hide from the caller.
+  const bool is_repeatable = !call.body || node == config_.rig.get_sink();
+  if (successor.id == server.id || !is_repeatable) return response;
   call.host = successor.host;
   call.port = successor.http_port;
   return send_http_request(call);

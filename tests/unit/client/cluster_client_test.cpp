@@ -6,7 +6,11 @@
 #include <mutex>
 
 #include "api/fixtures.h"
+#include "config/initialize_cluster.h"
 #include "http/test_server.h"
+#include "maintenance/maintenance_server.h"
+#include "system/address.h"
+#include "system/temporary_directory.h"
 
 namespace cuelock {
 namespace {
@@ -17,13 +21,14 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using ReplyMap = std::map<std::string, Reply>;
 
-/// A real HTTP server with fixed answers.
+/// A real HTTP server with fixed answers. It never answers a request that `replies` lacks.
 class FakeNode {
  public:
-  FakeNode(const Rig& rig, NodeId node, ClusterStatus status, ReplyMap replies)
+  FakeNode(const Rig& rig, NodeId node, ClusterStatus status, ReplyMap replies,
+           const std::string& host = "127.0.0.1")
       : status_(std::move(status)),
         replies_(std::move(replies)),
-        server_(rig, node, {.host = "127.0.0.1", .operator_token = "operator"},
+        server_(rig, node, {.host = host, .operator_token = "operator"},
                 {.on_input = [this] { answer_input(); }}) {}
 
   void start_answering() { server_.start_thread(); }
@@ -47,7 +52,9 @@ class FakeNode {
     }
     for (const auto& attempt : input.attempts) {
       history_.push_back(attempt.request.to_request().request_id);
-      server_.deliver_replies({{attempt.id, replies_.at(attempt.request.to_request().request_id)}});
+      if (const auto reply = replies_.find(history_.back()); reply != replies_.end()) {
+        server_.deliver_replies({{attempt.id, reply->second}});
+      }
     }
   }
 
@@ -117,6 +124,37 @@ TEST_F(ClusterClientTest, ReportsANonFinalRefusalOnlyIfNoAttemptMayHaveRun) {
   EXPECT_EQ(submit_to_each_voter_once(), make_refusal(RefusalReason::kNoQuorum));
   add_node(0, {{"a", Reply{.status = ReplyStatus::kUnconfirmed}}});
   EXPECT_EQ(submit_to_each_voter_once().value().status, ReplyStatus::kUnconfirmed);
+}
+
+TEST(ClusterClientWithSpare, KeepsAnAttemptUnconfirmedWhenItsVoterIsReplaced) {
+  const TemporaryDirectory directory;
+  auto config =
+      initialize_cluster(directory.get_path(),
+                         {.surface_count = 1, .voter_count = 1, .asset_count = 1, .spare_count = 1})
+          .value();
+  config.operator_token = "operator";
+  NodeConfig& voter = config.nodes[0];
+  NodeConfig& spare = config.spares[0];
+  FakeNode replaced(config.rig, voter.id, {}, {}, voter.host);
+  FakeNode successor(config.rig, voter.id, {}, {{"a", make_refusal(RefusalReason::kRecovering)}},
+                     spare.host);
+  voter.http_port = replaced.get_port();
+  spare.http_port = successor.get_port();
+  replaced.start_answering();
+  successor.start_answering();
+  const std::vector addresses(spare.id.value + 1,
+                              resolve_address(spare.host, spare.cluster_port).value());
+  const LocalEndpoint endpoint{config, spare, addresses};
+  MaintenanceServer server(endpoint, Incarnation(1), [] {});
+  HostTable hosts;
+  hosts.merge_assignments(std::vector<HostAssignment>{{voter.id, 1, spare.name}});
+  update_replacements_file(config, hosts);
+  server.set_hosts(hosts);
+
+  const ClusterClient client(config);
+  EXPECT_EQ(client.submit_request(make_stop_cue("a"), 0s), Reply());
+  EXPECT_EQ(client.submit_request(make_stop_cue("a"), 0s),
+            make_refusal(RefusalReason::kRecovering));
 }
 
 TEST_F(ClusterClientTest, ReportsAStoppedClusterAndAWrongToken) {
