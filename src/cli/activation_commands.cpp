@@ -5,7 +5,7 @@
 #include "api/media_json.h"
 #include "cli/submission.h"
 #include "client/cluster_client.h"
-#include "client/report_format.h"
+#include "client/text_format.h"
 #include "client/version_prefix.h"
 #include "config/media_versions.h"
 
@@ -54,9 +54,9 @@ Result<ExitStatus> run_activate(const ActivationOptions& options) {
 Result<ExitStatus> run_with_status(const SubmissionOptions& options, const auto& handle_status) {
   const auto config = load_cluster_config(options.directory);
   if (!config) return tl::unexpected(config.error());
-  const auto report = ClusterClient(*config).get_status();
-  if (report) return handle_status(report->status, config->rig);
-  print_error(report.error().message);
+  const auto status = ClusterClient(*config).fetch_status();
+  if (status) return handle_status(*status, config->rig);
+  print_error(status.error().message);
   return ExitStatus::kFailure;
 }
 

@@ -64,8 +64,8 @@ Result<ExitStatus> run_preflight(const PreflightArguments& arguments) {
   for (const PreflightFinding& finding : judge_rig(*config, observation)) {
     checks.at(static_cast<std::size_t>(finding.check)).push_back(finding);
   }
-  if (arguments.drill && observation.status && observation.status->status.presenting) {
-    checks.push_back(run_drill(*config, observation.status->status.out_of_service));
+  if (arguments.drill && observation.status && observation.status->presenting) {
+    checks.push_back(run_drill(*config, observation.status->out_of_service));
   }
   const bool passed = std::ranges::all_of(checks, has_passed);
   (arguments.json ? print_json : print_text)(checks, passed);

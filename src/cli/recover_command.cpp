@@ -29,7 +29,7 @@ Result<ExitStatus> run_recover(const RecoverOptions& options) {
 
   std::vector<NodeId> reachable_voters;
   for (const auto voter : rig.list_nodes(Role::kVoter)) {
-    const auto status = client.get_node_status(voter);
+    const auto status = client.fetch_status(voter);
     if (!status) {
       fmt::print("{}: {}\n", rig.get_node_name(voter), status.error().message);
     } else if (const auto leader = status->leader) {
@@ -60,7 +60,7 @@ Result<ExitStatus> run_recover(const RecoverOptions& options) {
         kElectionTimeout / 1s));
     return ExitStatus::kFailure;
   }
-  fmt::print("{} is the leader.\n", rig.get_node_name(elected->status.leader.value_or(NodeId())));
+  fmt::print("{} is the leader.\n", rig.get_node_name(elected->leader.value()));
   return ExitStatus::kSuccess;
 }
 

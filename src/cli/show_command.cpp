@@ -4,7 +4,7 @@
 #include "api/staged_media.h"
 #include "cli/commands.h"
 #include "client/cluster_client.h"
-#include "client/report_format.h"
+#include "client/text_format.h"
 #include "showfile/cue_sheet.h"
 #include "showfile/show_file.h"
 #include "system/files.h"

@@ -4,7 +4,7 @@
 
 #include "cli/commands.h"
 #include "client/cluster_client.h"
-#include "client/report_format.h"
+#include "client/text_format.h"
 #include "system/notifier.h"
 
 namespace cuelock {
@@ -25,21 +25,21 @@ struct StatusOptions {
 Result<NodeStatus> fetch_status(const ClusterClient& client, std::optional<NodeId> node,
                                 const StatusOptions& options) {
   if (node) return client.fetch_status(*node);
-  if (options.wait_condition.empty()) return client.get_status();
+  if (options.wait_condition.empty()) return client.fetch_status();
   return client.wait_until(
       options.wait_condition == "ready" ? &ClusterStatus::ready : &ClusterStatus::redundant,
       std::chrono::seconds(options.timeout_seconds));
 }
 
-ExitStatus print_status(const Result<NodeStatus>& report, const StatusOptions& options,
+ExitStatus print_status(const Result<NodeStatus>& status, const StatusOptions& options,
                         const Rig& rig) {
   constexpr std::string_view kClearScreen = "\x1b[H\x1b[2J";
   if (options.watch && !options.json && ::isatty(STDOUT_FILENO) != 0) fmt::print(kClearScreen);
-  if (report)
-    fmt::print("{}", options.json ? serialize(report->json) + "\n" : format_status(*report, rig));
+  if (status)
+    fmt::print("{}", options.json ? serialize(status->json) + "\n" : format_status(*status, rig));
   std::fflush(stdout);
-  if (report) return ExitStatus::kSuccess;
-  print_error(report.error().message);
+  if (status) return ExitStatus::kSuccess;
+  print_error(status.error().message);
   return ExitStatus::kFailure;
 }
 

@@ -7,7 +7,7 @@
 #include "api/request_json.h"
 #include "api/staged_media.h"
 #include "client/cue_file.h"
-#include "client/report_format.h"
+#include "client/text_format.h"
 
 namespace cuelock {
 namespace {

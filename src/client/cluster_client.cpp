@@ -34,7 +34,7 @@ Result<boost::json::value> parse_successful_response(const HttpResponse& respons
 std::string describe_problems(const Result<NodeStatus>& latest, const Rig& rig) {
   if (!latest) return " " + latest.error().message;
   std::string text;
-  for (const auto& alarm : list_alarms(latest->status, latest->node, rig)) {
+  for (const auto& alarm : list_alarms(*latest, latest->node, rig)) {
     text += " " + alarm.message;
   }
   return text.empty() ? " the cluster reports no alarm" : text;
@@ -49,13 +49,7 @@ struct ClusterClient::Submission {
 
   void record_attempt(Result<Reply> attempt) {
     const bool may_have_run = result && result->status == ReplyStatus::kUnconfirmed;
-    if (!attempt) {
-      decided = !may_have_run;
-    } else if (attempt->status == ReplyStatus::kRefused) {
-      decided = is_final(attempt->reason);
-    } else {
-      decided = attempt->status == ReplyStatus::kAcknowledged || !attempt->failed_surfaces.empty();
-    }
+    decided = attempt ? is_decided(*attempt) : !may_have_run;
     // A refusal that is not final says nothing about an earlier attempt.
     if (decided || !may_have_run) result = std::move(attempt);
   }
@@ -108,7 +102,7 @@ Result<> ClusterClient::add_surface_groups(NameIndex& names) const {
 }
 
 Result<HttpResponse> ClusterClient::get_from_voter(std::string_view path) const {
-  return get_status().and_then(
+  return fetch_status().and_then(
       [&](const NodeStatus& source) { return call_node(source.node, path); });
 }
 
@@ -192,33 +186,26 @@ Result<> ClusterClient::force_recovery(NodeId voter) const {
   return {};
 }
 
-Result<ClusterStatus> ClusterClient::get_node_status(NodeId node) const {
-  return fetch_status(node).map([](const NodeStatus& report) { return report.status; });
-}
-
 Result<NodeStatus> ClusterClient::fetch_status(NodeId node) const {
   auto json = call_node(node, kStatusPath).and_then(parse_successful_response);
   if (!json) return tl::unexpected(json.error());
   return decode_status(*json, names_).map([&](const ClusterStatus& status) {
-    return NodeStatus{node, status, std::move(*json)};
+    return NodeStatus{status, node, std::move(*json)};
   });
 }
 
-Result<NodeStatus> ClusterClient::get_status() const {
+Result<NodeStatus> ClusterClient::fetch_status() const {
   std::optional<NodeStatus> fallback;
   std::string errors;
   for (NodeId node; node <= config_.rig.get_sink(); ++node) {
-    auto report = fetch_status(node);
-    if (!report) {
-      errors += fmt::format("\n  {}: {}", config_.rig.get_node_name(node), report.error().message);
+    auto status = fetch_status(node);
+    if (!status) {
+      errors += fmt::format("\n  {}: {}", config_.rig.get_node_name(node), status.error().message);
       continue;
     }
-    const ClusterStatus& status = report->status;
-    if (status.leader && status.standing == Standing::kAdmitted) return report;
-    if (!fallback ||
-        (!status.leader && status.standing && status.standing != Standing::kAdmitted)) {
-      fallback = std::move(*report);
-    }
+    const bool is_admitted = status->standing == Standing::kAdmitted;
+    if (status->leader && is_admitted) return status;
+    if (!fallback || (!status->leader && status->standing && !is_admitted)) fallback = *status;
   }
   if (fallback) return *fallback;
   return make_error("no node returned its status; is the cluster running?{}", errors);
@@ -227,8 +214,8 @@ Result<NodeStatus> ClusterClient::get_status() const {
 Result<NodeStatus> ClusterClient::wait_until(
     const std::function<bool(const ClusterStatus&)>& condition, Duration timeout) const {
   const auto deadline = read_monotonic_clock() + timeout;
-  auto latest = get_status();
-  for (; !latest || !condition(latest->status); latest = get_status()) {
+  auto latest = fetch_status();
+  for (; !latest || !condition(*latest); latest = fetch_status()) {
     if (read_monotonic_clock() >= deadline) {
       return make_error("timed out after {} ms:{}", timeout / 1ms,
                         describe_problems(latest, config_.rig));

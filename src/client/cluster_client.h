@@ -18,15 +18,21 @@ namespace cuelock {
 
 inline constexpr Duration kDefaultRetryDuration = 3s;
 
-struct NodeStatus {
+/// The status as one node reports it.
+struct NodeStatus : ClusterStatus {
   NodeId node;
-  ClusterStatus status;
   /// The whole response, which also describes the show.
   boost::json::value json;
 };
 
 [[nodiscard]] inline bool is_acknowledged(const Result<Reply>& reply) {
   return reply && reply->status == ReplyStatus::kAcknowledged;
+}
+
+/// Whether every retry would get the same reply.
+[[nodiscard]] inline bool is_decided(const Reply& reply) {
+  if (reply.status == ReplyStatus::kRefused) return is_final(reply.reason);
+  return reply.status == ReplyStatus::kAcknowledged || !reply.failed_surfaces.empty();
 }
 
 /// A blocking client of a running cluster. Threads may share it.
@@ -51,7 +57,7 @@ class ClusterClient {
   /// Loads the text of a show file, with the retries of submit_request.
   [[nodiscard]] Result<Reply> load_show(std::string_view text,
                                         Duration retry_duration = kDefaultRetryDuration) const;
-  /// The loaded show as a show file, from the voter that get_status selects.
+  /// The loaded show as a show file, from the voter that fetch_status selects.
   [[nodiscard]] Result<std::string> export_show() const;
   /// Adds the surface groups of the loaded show to `names`.
   [[nodiscard]] Result<> add_surface_groups(NameIndex& names) const;
@@ -60,13 +66,12 @@ class ClusterClient {
   [[nodiscard]] Result<> force_recovery(NodeId voter) const;
 
   /// `node` is a voter or the sink.
-  [[nodiscard]] Result<ClusterStatus> get_node_status(NodeId node) const;
   [[nodiscard]] Result<NodeStatus> fetch_status(NodeId node) const;
   /// From the first admitted voter that knows a leader. Otherwise from a recovering voter without
   /// one, whose alarm explains forced recovery, or from the first node that answers.
-  [[nodiscard]] Result<NodeStatus> get_status() const;
+  [[nodiscard]] Result<NodeStatus> fetch_status() const;
 
-  /// Polls get_status until `condition`, for example &ClusterStatus::redundant, is true.
+  /// Polls fetch_status until `condition`, for example &ClusterStatus::redundant, is true.
   [[nodiscard]] Result<NodeStatus> wait_until(
       const std::function<bool(const ClusterStatus&)>& condition, Duration timeout) const;
 

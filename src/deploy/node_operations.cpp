@@ -17,9 +17,9 @@ constexpr std::int64_t kRecordLifetimeTicks = 3;
 std::optional<SurfaceStatus> wait_for_surface(
     const ClusterClient& client, const Rig& rig, SurfaceId surface,
     const std::function<bool(const SurfaceStatus&)>& condition) {
-  Result<ClusterStatus> status;
+  Result<NodeStatus> status;
   const auto is_reached = [&] {
-    status = client.get_node_status(rig.get_sink());
+    status = client.fetch_status(rig.get_sink());
     return status && condition(status->surfaces.at(surface.value));
   };
   if (!poll_until(is_reached, kSurfaceTimeout)) return std::nullopt;
@@ -41,7 +41,7 @@ Result<> wait_until_in_service(const ClusterClient& client, const Rig& rig, Node
   const Role role = rig.get_role(node);
   std::optional<ShowFrame> first_frame;
   const auto is_in_service = [&] {
-    const auto status = client.get_node_status(role == Role::kVoter ? node : rig.get_sink());
+    const auto status = client.fetch_status(role == Role::kVoter ? node : rig.get_sink());
     if (!status) return false;
     if (role == Role::kVoter) {
       return status->standing == Standing::kAdmitted && status->healthy_voters[node.value];

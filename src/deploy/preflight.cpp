@@ -35,7 +35,7 @@ RigObservation observe_rig(const ClusterConfig& config) {
     return status.redundant && status.healthy_voters.count() == config.rig.voter_count;
   };
   observation.status = client.wait_until(is_complete, kRedundancyTimeout);
-  if (!observation.status) observation.status = client.get_status();
+  if (!observation.status) observation.status = client.fetch_status();
   return observation;
 }
 

@@ -138,7 +138,7 @@ struct HostRules {
                   "Put its data directory on an SSD without other load.");
     }
     if (endpoint.media_directory.empty() || !observation.status) return;
-    const auto version = format_media_version(observation.status->status.media_version);
+    const auto version = format_media_version(observation.status->media_version);
     if (std::ranges::count(inspection.media_versions, version) == 0) {
       add_finding(kMedia, fmt::format("lacks files of the active media version {}", version),
                   "Run `cuelock media stage` on its host.");
@@ -161,11 +161,10 @@ void judge_verification(const Rig& rig, const PlayerMedia& media,
   }
 }
 
-void judge_status(const Rig& rig, const NodeStatus& latest,
+void judge_status(const Rig& rig, const NodeStatus& status,
                   std::vector<PreflightFinding>& findings) {
-  const ClusterStatus& status = latest.status;
   for (const PlayerMedia& media : status.players) judge_verification(rig, media, findings);
-  for (const Alarm& alarm : list_alarms(status, latest.node, rig)) {
+  for (const Alarm& alarm : list_alarms(status, status.node, rig)) {
     findings.push_back({kRedundancy, "cluster", fmt::format("has the alarm {}", alarm.code),
                         alarm.message, status.redundant ? Severity::kWarning : Severity::kFailure});
   }

@@ -34,15 +34,15 @@ Result<HostTable> commit_assignment(const ClusterConfig& config, const HostAssig
                                     NodeId endpoint) {
   const ClusterClient client(config);
   HostTable hosts;
-  const auto is_decided = [&] {
-    if (const auto latest = client.get_status(); latest && latest->status.leader) {
-      std::ignore = MaintenanceClient::create_for_node(config, *latest->status.leader)
+  const auto is_committed = [&] {
+    if (const auto status = client.fetch_status(); status && status->leader) {
+      std::ignore = MaintenanceClient::create_for_node(config, *status->leader)
                         .propose_assignment(assignment);
     }
     hosts = fetch_host_table(config, {&endpoint, 1}, kMaintenanceConnectTimeout);
     return hosts.get_assignment(assignment.node).generation >= assignment.generation;
   };
-  if (!poll_until(is_decided, kCommitTimeout)) {
+  if (!poll_until(is_committed, kCommitTimeout)) {
     return make_error("the replacement is unconfirmed after {} s; run this command again",
                       kCommitTimeout / 1s);
   }
@@ -61,9 +61,8 @@ Result<HostTable> assign_node(const ClusterConfig& config, NodeId node, NodeId e
                       config.get_node(node).name, kMaxHostGeneration);
   }
   return check_idle(config, endpoint)
-      .and_then([&] { return ClusterClient(config).get_status(); })
-      .and_then(
-          [&](const auto& latest) { return check_replaceable(config.rig, latest.status, node); })
+      .and_then([&] { return ClusterClient(config).fetch_status(); })
+      .and_then([&](const auto& status) { return check_replaceable(config.rig, status, node); })
       .and_then([&] { return commit_assignment(config, assignment, endpoint); });
 }
 

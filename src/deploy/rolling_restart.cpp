@@ -50,9 +50,9 @@ Result<> restart_endpoint(const ClusterConfig& config, const ClusterClient& clie
 Result<> restart_endpoints(const ClusterConfig& config, std::vector<NodeId> endpoints,
                            const ProgressHandler& report_progress) {
   const ClusterClient client(config);
-  const auto latest = client.get_status();
-  if (!latest) return tl::unexpected(latest.error());
-  if (const auto leader = latest->status.leader) {
+  const auto status = client.fetch_status();
+  if (!status) return tl::unexpected(status.error());
+  if (const auto leader = status->leader) {
     // The whole restart then costs one election.
     const NodeId last = get_assigned_endpoint(config, config.hosts, *leader);
     if (std::erase(endpoints, last) > 0) endpoints.push_back(last);

@@ -14,6 +14,7 @@
 #include "api/reply_json.h"
 #include "api/request_json.h"
 #include "base/invariant.h"
+#include "client/cluster_client.h"
 #include "rehearsal/errors.h"
 #include "runtime/scheduling.h"
 #include "system/clock.h"
@@ -37,12 +38,6 @@ constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 64ms;
 /// Bounds the pause for decoding in a stream that always has an unanswered request.
 constexpr std::size_t kMaxDeferredReplyCount = 128;
-
-/// Whether every retry would get the same reply.
-bool is_decided(const Reply& reply) {
-  if (reply.status == ReplyStatus::kRefused) return is_final(reply.reason);
-  return reply.status == ReplyStatus::kAcknowledged || !reply.failed_surfaces.empty();
-}
 
 }  // namespace
 

@@ -240,7 +240,7 @@ ClusterStatus Rehearsal::expect_election(Term previous_term) {
 }
 
 ClusterStatus Rehearsal::fetch_sink_status() const {
-  return unwrap_result(client_.get_node_status(get_rig().get_sink()));
+  return unwrap_result(client_.fetch_status(get_rig().get_sink()));
 }
 
 MediaStatus Rehearsal::fetch_media_status(NodeId player) const {
@@ -295,7 +295,7 @@ void Rehearsal::poll_cluster() {
 }
 
 void Rehearsal::print_status() {
-  const auto status = client_.get_node_status(get_rig().get_sink());
+  const auto status = client_.fetch_status(get_rig().get_sink());
   if (!status || !status->show_frame) return;
   progress_.print_status(fmt::format(
       "frame {}, leader {}, {}/{} standbys, {} acknowledgements", status->show_frame->value,
@@ -307,7 +307,7 @@ Result<ClusterStatus> Rehearsal::check_health() const {
   const auto& rig = get_rig();
   std::vector<ClusterStatus> statuses;
   for (NodeId node; node <= rig.get_sink(); ++node) {
-    auto status = client_.get_node_status(node);
+    auto status = client_.fetch_status(node);
     if (!status) return status;
     const auto voter_count = status->healthy_voters.count();
     const auto standby_count = count_standbys(*status);

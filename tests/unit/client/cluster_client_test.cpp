@@ -97,7 +97,7 @@ TEST_F(ClusterClientTest, SkipsStalledAndStoppedVoters) {
   add_node(2, {{"a", make_acknowledgement()}});
   EXPECT_EQ(client.submit_request(make_stop_cue("a")), make_acknowledgement());
   stalled.start_answering();
-  EXPECT_TRUE(client.get_node_status(NodeId(0)));
+  EXPECT_TRUE(client.fetch_status(NodeId(0)));
   EXPECT_THAT(stalled.get_history(), IsEmpty());
 }
 
@@ -159,7 +159,7 @@ TEST(ClusterClientWithSpare, KeepsAnAttemptUnconfirmedWhenItsVoterIsReplaced) {
 
 TEST_F(ClusterClientTest, ReportsAStoppedClusterAndAWrongToken) {
   EXPECT_THAT(get_error_message(submit_to_each_voter_once()), HasSubstr("no voter is reachable"));
-  EXPECT_THAT(get_error_message(client.get_status()), HasSubstr("sink: no response from"));
+  EXPECT_THAT(get_error_message(client.fetch_status()), HasSubstr("sink: no response from"));
   add_node(0);
   config.operator_token = "wrong";
   EXPECT_THAT(get_error_message(submit_to_each_voter_once()), HasSubstr("operator.token"));
@@ -170,12 +170,12 @@ TEST_F(ClusterClientTest, PrefersAVoterWithALeaderThenARecoveringVoter) {
   status.leader.reset();
   status.ready = false;
   add_node(0);
-  EXPECT_EQ(client.get_status().value().node, NodeId(0));
+  EXPECT_EQ(client.fetch_status().value().node, NodeId(0));
   EXPECT_THAT(get_error_message(client.wait_until(&ClusterStatus::ready, 0s)),
               HasSubstr("voter-0 knows no leader"));
   status.standing = Standing::kEmpty;
   add_node(1);
-  EXPECT_EQ(client.get_status().value().node, NodeId(1));
+  EXPECT_EQ(client.fetch_status().value().node, NodeId(1));
   status = make_healthy_status(config.rig);
   add_node(2);
   EXPECT_EQ(client.wait_until(&ClusterStatus::ready, 30s).value().node, NodeId(2));

@@ -35,7 +35,7 @@ class Preflight : public testing::Test {
 
   [[nodiscard]] std::vector<PreflightCheck> list_findings() const {
     std::vector<PreflightCheck> checks;
-    for (const auto& finding : judge_rig(config_, {NodeStatus{NodeId(), status_}, inspections_})) {
+    for (const auto& finding : judge_rig(config_, {NodeStatus{status_}, inspections_})) {
       EXPECT_NE(finding.fix, "");
       checks.push_back(finding.check);
     }

@@ -10,7 +10,7 @@ namespace cuelock {
 [[nodiscard]] std::string format_reply(const Reply& reply, const Rig& rig);
 
 /// A table of surfaces, then a summary and the alarms, which thus stay visible in a terminal.
-[[nodiscard]] std::string format_status(const NodeStatus& report, const Rig& rig);
+[[nodiscard]] std::string format_status(const NodeStatus& status, const Rig& rig);
 
 /// A table of each player's verification, then the active and the previous version.
 [[nodiscard]] std::string format_media_status(const ClusterStatus& status, const Rig& rig);

@@ -1,4 +1,4 @@
-#include "client/report_format.h"
+#include "client/text_format.h"
 
 #include "api/media_json.h"
 #include "api/reply_json.h"
@@ -131,8 +131,7 @@ std::string format_reply(const Reply& reply, const Rig& rig) {
   return text;
 }
 
-std::string format_status(const NodeStatus& report, const Rig& rig) {
-  const auto& [node, status, json] = report;
+std::string format_status(const NodeStatus& status, const Rig& rig) {
   auto text = fmt::format(
       "{}\n"
       "Cluster     {}\n"
@@ -142,10 +141,10 @@ std::string format_status(const NodeStatus& report, const Rig& rig) {
       format_surface_table(status, rig), describe_readiness(status),
       format_node(status.leader, rig), status.healthy_voters.count(), rig.voter_count,
       status.show_frame ? std::to_string(status.show_frame->value) : "unknown",
-      format_frame_rate(rig.frame_rate), rig.get_node_name(node),
-      status.standing ? fmt::format(" ({})", get_voter_state(status, node)) : "");
-  text += format_verifying_players(status, rig) + format_show_status(json);
-  for (const auto& element : ObjectReader(json).read_array("alarms")) {
+      format_frame_rate(rig.frame_rate), rig.get_node_name(status.node),
+      status.standing ? fmt::format(" ({})", get_voter_state(status, status.node)) : "");
+  text += format_verifying_players(status, rig) + format_show_status(status.json);
+  for (const auto& element : ObjectReader(status.json).read_array("alarms")) {
     ObjectReader alarm(element);
     text +=
         fmt::format("\nALARM {}: {}\n", alarm.read_string("code"), alarm.read_string("message"));

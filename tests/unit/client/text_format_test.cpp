@@ -1,4 +1,4 @@
-#include "client/report_format.h"
+#include "client/text_format.h"
 
 #include <gmock/gmock.h>
 
@@ -12,10 +12,10 @@ using testing::HasSubstr;
 using testing::StartsWith;
 
 std::string format_voter_status(const ClusterStatus& status, const Rig& rig) {
-  return format_status({NodeId(0), status, encode_status(status, NodeId(0), rig)}, rig);
+  return format_status({status, NodeId(0), encode_status(status, NodeId(0), rig)}, rig);
 }
 
-TEST(ReportFormat, PrintsTheShowWithoutControlCharacters) {
+TEST(TextFormat, PrintsTheShowWithoutControlCharacters) {
   const auto rig = make_control_rig();
   auto status = make_healthy_status(rig);
   status.show = make_show_status();
@@ -26,7 +26,7 @@ TEST(ReportFormat, PrintsTheShowWithoutControlCharacters) {
                         "Timecode    house: 00:00:02:00 at 25 fps, rolling, from voter-1\n"));
 }
 
-TEST(ReportFormat, ReportsDeferralsSkippedSurfacesAndRefusals) {
+TEST(TextFormat, ReportsDeferralsSkippedSurfacesAndRefusals) {
   const auto rig = make_control_rig();
   auto reply = make_acknowledgement();
   EXPECT_EQ(format_reply(reply, rig), "acknowledged for frame 4023");
@@ -38,7 +38,7 @@ TEST(ReportFormat, ReportsDeferralsSkippedSurfacesAndRefusals) {
               StartsWith("refused (too_late). No frame"));
 }
 
-TEST(ReportFormat, PrintsSurfacesThenSummaryThenAlarms) {
+TEST(TextFormat, PrintsSurfacesThenSummaryThenAlarms) {
   auto rig = make_control_rig();
   rig.surfaces.resize(3);
   auto status = make_healthy_status(rig);
@@ -59,7 +59,7 @@ TEST(ReportFormat, PrintsSurfacesThenSummaryThenAlarms) {
                          "ALARM no_standby: No standby is ready for surface-1."));
 }
 
-TEST(ReportFormat, ShowsVerificationProgress) {
+TEST(TextFormat, ShowsVerificationProgress) {
   const auto rig = make_control_rig();
   auto status = make_healthy_status(rig);
   status.players = {{rig.get_player(SurfaceId(0), 0),
