@@ -15,26 +15,26 @@ namespace {
 /// Exceeds the time from the end of staging until a voter has the players' reports of it.
 constexpr Duration kStagingReportTimeout = 3s;
 
-struct ActivationOptions {
-  SubmissionOptions submission;
+struct ActivationArguments {
+  SubmissionArguments submission;
   std::optional<std::string> version_prefix;
 };
 
-Result<ExitStatus> submit_media_switch(SubmissionOptions options, MediaVersion version) {
-  options.fields["media_version"] = format_media_version(version);
-  if (!options.json) fmt::print("Activating version {}.\n", format_media_version(version));
-  return submit_fields(options);
+Result<ExitStatus> submit_media_switch(SubmissionArguments arguments, MediaVersion version) {
+  arguments.fields["media_version"] = format_media_version(version);
+  if (!arguments.json) fmt::print("Activating version {}.\n", format_media_version(version));
+  return submit_fields(arguments);
 }
 
-Result<ExitStatus> run_activate(const ActivationOptions& options) {
-  const auto config = load_cluster_config(options.submission.directory);
+Result<ExitStatus> run_activate(const ActivationArguments& arguments) {
+  const auto config = load_cluster_config(arguments.submission.directory);
   if (!config) return tl::unexpected(config.error());
   const auto versions = list_media_versions(*config);
-  if (!options.version_prefix && versions.size() == 1) {
+  if (!arguments.version_prefix && versions.size() == 1) {
     return make_error("no version is staged on this machine; run `cuelock media stage DIR`");
   }
-  const auto version = options.version_prefix
-                           ? resolve_version_prefix(*options.version_prefix, versions)
+  const auto version = arguments.version_prefix
+                           ? resolve_version_prefix(*arguments.version_prefix, versions)
                            : versions.back();
   if (!version) return tl::unexpected(version.error());
 
@@ -47,34 +47,34 @@ Result<ExitStatus> run_activate(const ActivationOptions& options) {
         return !status.players.empty() && std::ranges::all_of(status.players, has_version);
       },
       kStagingReportTimeout);
-  return submit_media_switch(options.submission, *version);
+  return submit_media_switch(arguments.submission, *version);
 }
 
 /// Calls `handle_status` with the cluster's status and rig, unless no node answers.
-Result<ExitStatus> run_with_status(const SubmissionOptions& options, const auto& handle_status) {
-  const auto config = load_cluster_config(options.directory);
+Result<ExitStatus> run_with_status(const SubmissionArguments& arguments,
+                                   const auto& handle_status) {
+  const auto config = load_cluster_config(arguments.directory);
   if (!config) return tl::unexpected(config.error());
   const auto status = ClusterClient(*config).fetch_status();
   if (status) return handle_status(*status, config->rig);
-  print_error(status.error().message);
-  return ExitStatus::kFailure;
+  return report_failure(status.error().message);
 }
 
-Result<ExitStatus> run_rollback(const SubmissionOptions& options) {
-  return run_with_status(options, [&](const ClusterStatus& status, const Rig& /*rig*/) {
+Result<ExitStatus> run_rollback(const SubmissionArguments& arguments) {
+  return run_with_status(arguments, [&](const ClusterStatus& status, const Rig& /*rig*/) {
     if (status.previous_media_version != MediaVersion()) {
-      return submit_media_switch(options, status.previous_media_version);
+      return submit_media_switch(arguments, status.previous_media_version);
     }
-    print_error(status.leader ? "no other media version has been active"
-                              : "the previous media version is unknown without a leader");
-    return Result<ExitStatus>(ExitStatus::kFailure);
+    return Result<ExitStatus>(
+        report_failure(status.leader ? "no other media version has been active"
+                                     : "the previous media version is unknown without a leader"));
   });
 }
 
-Result<ExitStatus> run_media_status(const SubmissionOptions& options) {
-  return run_with_status(options, [&](const ClusterStatus& status, const Rig& rig) {
-    fmt::print("{}", options.json ? serialize(encode_media_fields(status, rig)) + "\n"
-                                  : format_media_status(status, rig));
+Result<ExitStatus> run_media_status(const SubmissionArguments& arguments) {
+  return run_with_status(arguments, [&](const ClusterStatus& status, const Rig& rig) {
+    fmt::print("{}", arguments.json ? serialize(encode_media_fields(status, rig)) + "\n"
+                                    : format_media_status(status, rig));
     return ExitStatus::kSuccess;
   });
 }
@@ -82,26 +82,25 @@ Result<ExitStatus> run_media_status(const SubmissionOptions& options) {
 }  // namespace
 
 void add_activation_commands(CLI::App& media) {
-  auto options = std::make_shared<ActivationOptions>();
+  auto arguments = std::make_shared<ActivationArguments>();
   CLI::App& activate =
       add_command(media, "activate", "Switch every surface to a staged version on one frame",
-                  [options] { return run_activate(*options); });
+                  [arguments] { return run_activate(*arguments); });
   activate
-      .add_option_function<std::string>(
-          "VERSION", [options](const std::string& prefix) { options->version_prefix = prefix; },
-          "A version or a unique prefix (default: the newest staged on this machine)")
+      .add_option("VERSION", arguments->version_prefix,
+                  "A version or a unique prefix (default: the newest staged on this machine)")
       ->type_name("");
-  add_submission_options(activate, options->submission);
+  add_submission_options(activate, arguments->submission);
 
   CLI::App& rollback = add_command(media, "rollback", "Activate the previously active version",
-                                   [options] { return run_rollback(options->submission); });
-  add_submission_options(rollback, options->submission);
+                                   [arguments] { return run_rollback(arguments->submission); });
+  add_submission_options(rollback, arguments->submission);
 
   CLI::App& status =
       add_command(media, "status", "Show each player's versions and verification progress",
-                  [options] { return run_media_status(options->submission); });
-  add_cluster_option(status, options->submission.directory);
-  add_json_flag(status, options->submission.json);
+                  [arguments] { return run_media_status(arguments->submission); });
+  add_cluster_option(status, arguments->submission.directory);
+  add_json_flag(status, arguments->submission.json);
 }
 
 }  // namespace cuelock

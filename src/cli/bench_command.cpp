@@ -18,7 +18,7 @@ constexpr std::int64_t kMaxOfferedCueCount = 5'000'000;
 constexpr std::int64_t kMaxCueRate = 1'000'000;
 constexpr std::int64_t kMaxDurationSeconds = 6h / 1s;
 
-struct BenchOptions {
+struct BenchArguments {
   RehearsalOptions rehearsal;
   std::vector<std::string> scenario_names;
   bool json = false;
@@ -68,7 +68,7 @@ Result<ScenarioOutcome> run_scenario(const Scenario& scenario, const RehearsalOp
 }
 
 /// Boost.JSON would print 99.5 as 9.95E1. All names are identifiers, which need no escaping.
-void print_json(const std::vector<ScenarioOutcome>& outcomes, std::uint64_t seed) {
+void print_outcomes_json(const std::vector<ScenarioOutcome>& outcomes, std::uint64_t seed) {
   std::vector<std::string> scenarios;
   for (const auto& [name, result, figures] : outcomes) {
     auto members = fmt::format(R"("result":"{}")", result);
@@ -78,16 +78,17 @@ void print_json(const std::vector<ScenarioOutcome>& outcomes, std::uint64_t seed
   fmt::print("{{\"seed\":{},\"scenarios\":{{{}}}}}\n", seed, fmt::join(scenarios, ","));
 }
 
-Result<ExitStatus> run_bench(const BenchOptions& options) {
-  const auto cue_count = options.rehearsal.burst_count.value_or(0) * options.rehearsal.burst_size;
+Result<ExitStatus> run_bench(const BenchArguments& arguments) {
+  const auto cue_count =
+      arguments.rehearsal.burst_count.value_or(0) * arguments.rehearsal.burst_size;
   if (cue_count > kMaxCueCount) {
     return make_error("--bursts times --burst-size is {}; the limit is {}", cue_count,
                       kMaxCueCount);
   }
-  const auto scenarios = select_scenarios(options.scenario_names, options.rehearsal);
+  const auto scenarios = select_scenarios(arguments.scenario_names, arguments.rehearsal);
   if (!scenarios) return tl::unexpected(scenarios.error());
   for (const auto& scenario : *scenarios) {
-    const auto result = validate_scenario(scenario, apply_scenario(scenario, options.rehearsal));
+    const auto result = validate_scenario(scenario, apply_scenario(scenario, arguments.rehearsal));
     if (!result) return tl::unexpected(result.error());
   }
   if (std::ranges::any_of(*scenarios, &Scenario::cuts_network)) enter_private_network();
@@ -96,13 +97,13 @@ Result<ExitStatus> run_bench(const BenchOptions& options) {
   auto status = ExitStatus::kSuccess;
   for (const auto& scenario : *scenarios) {
     const auto outcome =
-        run_scenario(scenario, apply_scenario(scenario, options.rehearsal), termination);
+        run_scenario(scenario, apply_scenario(scenario, arguments.rehearsal), termination);
     if (!outcome) return tl::unexpected(outcome.error());
     if (outcome->result == "fail" || outcome->result == "error") status = ExitStatus::kFailure;
     outcomes.push_back(*outcome);
   }
-  if (options.json) {
-    print_json(outcomes, options.rehearsal.seed);
+  if (arguments.json) {
+    print_outcomes_json(outcomes, arguments.rehearsal.seed);
   } else {
     for (const auto& [name, result, figures] : outcomes) {
       fmt::print("{} result={}{}\n", name, result, format_figures(figures));
@@ -132,13 +133,14 @@ void add_count_option(CLI::App& command, const std::string& name, std::size_t& c
 }  // namespace
 
 void add_bench_command(CLI::App& program) {
-  auto options = std::make_shared<BenchOptions>();
+  auto arguments = std::make_shared<BenchArguments>();
   CLI::App& command =
       add_command(program, "bench", "Measure and verify benchmark scenarios on real processes",
-                  [options] { return run_bench(*options); });
-  auto& rehearsal = options->rehearsal;
+                  [arguments] { return run_bench(*arguments); });
+  auto& rehearsal = arguments->rehearsal;
   command
-      .add_option("SCENARIO", options->scenario_names, "Scenarios to run (default: all without *)")
+      .add_option("SCENARIO", arguments->scenario_names,
+                  "Scenarios to run (default: all without *)")
       ->type_name("");
   add_count_option(command, "--surfaces", rehearsal.cluster.surface_count, "Number of surfaces",
                    kMaxSurfaceCount);
@@ -173,7 +175,7 @@ void add_bench_command(CLI::App& program) {
                   "Cues per second in sustained_rate and console_flood")
       ->check(CLI::Range(std::int64_t{1}, kMaxCueRate));
   add_rehearsal_options(command, rehearsal);
-  add_json_flag(command, options->json);
+  add_json_flag(command, arguments->json);
   command.footer(describe_scenarios());
 }
 

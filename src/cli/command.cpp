@@ -1,5 +1,6 @@
 #include "cli/command.h"
 
+#include <boost/json/serialize.hpp>
 #include <iostream>
 
 namespace cuelock {
@@ -59,6 +60,15 @@ void require_decimal_integers(CLI::App& command) {
 void print_error(std::string_view message) {
   // Unlike fmt::print, this does not throw if the stream is closed.
   std::cerr << fmt::format("cuelock: {}\n", message);
+}
+
+ExitStatus report_failure(std::string_view message) {
+  print_error(message);
+  return ExitStatus::kFailure;
+}
+
+void print_json(const boost::json::value& value) {
+  fmt::print("{}\n", serialize(value));
 }
 
 }  // namespace cuelock

@@ -3,13 +3,14 @@
 // The parts that all commands share. Each command is one file with this shape:
 //
 //   void add_example_command(CLI::App& program) {
-//     auto options = std::make_shared<ExampleOptions>();
+//     auto arguments = std::make_shared<ExampleArguments>();
 //     CLI::App& command = add_command(program, "example", "What it does",
-//                                     [options] { return run_example(*options); });
-//     add_cluster_option(command, options->directory);
+//                                     [arguments] { return run_example(*arguments); });
+//     add_cluster_option(command, arguments->directory);
 //   }
 
 #include <CLI/CLI.hpp>
+#include <boost/json/value.hpp>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -24,6 +25,10 @@ enum class ExitStatus : std::uint8_t {
   kFailure = 1,   ///< A refusal, a failed check or an exception.
   kBadInput = 2,  ///< Bad usage or input.
 };
+
+[[nodiscard]] constexpr ExitStatus to_exit_status(bool succeeded) {
+  return succeeded ? ExitStatus::kSuccess : ExitStatus::kFailure;
+}
 
 /// An Error is printed to standard error and gives kBadInput.
 using CommandHandler = std::function<Result<ExitStatus>()>;
@@ -44,5 +49,9 @@ void require_decimal_integers(CLI::App& command);
 
 /// Prints "cuelock: `message`" to standard error.
 void print_error(std::string_view message);
+/// Prints an error that is due to the cluster, not to the input, and returns kFailure.
+ExitStatus report_failure(std::string_view message);
+/// Prints `value` and a newline to standard output.
+void print_json(const boost::json::value& value);
 
 }  // namespace cuelock

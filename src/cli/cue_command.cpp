@@ -14,26 +14,26 @@ constexpr const char* kExamples = R"(Examples:
   cuelock cue stop --surfaces all --at-frame 216000 --request-id encore-end
   cuelock cue --file cues.json)";
 
-struct CueOptions {
-  SubmissionOptions submission;
+struct CueArguments {
+  SubmissionArguments submission;
   std::filesystem::path file;
   /// The fields of the one action given on the command line.
   boost::json::object action{{"layer", 0}};
 };
 
-Result<ExitStatus> run_cue(CueOptions options) {
-  if (options.action.contains("type") != options.file.empty()) {
+Result<ExitStatus> run_cue(CueArguments arguments) {
+  if (arguments.action.contains("type") != arguments.file.empty()) {
     return make_error("cue needs either an action or --file\n{}", kExamples);
   }
-  if (options.file.empty()) {
-    options.submission.fields["actions"].emplace_array().emplace_back(options.action);
-    return submit_fields(options.submission);
+  if (arguments.file.empty()) {
+    arguments.submission.fields["actions"].emplace_array().emplace_back(arguments.action);
+    return submit_fields(arguments.submission);
   }
-  return submit_requests(options.submission, [&](NameIndex names, const ClusterClient& client) {
+  return submit_requests(arguments.submission, [&](NameIndex names, const ClusterClient& client) {
     // Without a running cluster, the file is still checked.
     std::ignore = client.add_surface_groups(names);
-    return read_cue_file(options.file == "-" ? "/dev/stdin" : options.file,
-                         options.submission.fields, names);
+    return read_cue_file(arguments.file == "-" ? "/dev/stdin" : arguments.file,
+                         arguments.submission.fields, names);
   });
 }
 
@@ -84,17 +84,17 @@ void add_actions(CLI::App& command, boost::json::object& action) {
 }  // namespace
 
 void add_cue_command(CLI::App& program) {
-  auto options = std::make_shared<CueOptions>();
+  auto arguments = std::make_shared<CueArguments>();
   CLI::App& command = add_command(program, "cue", "Send a cue and print its assigned frame",
-                                  [options] { return run_cue(*options); });
+                                  [arguments] { return run_cue(*arguments); });
   command.require_subcommand(0, 1)->footer(kExamples);
-  add_submission_options(command, options->submission);
-  add_timing_options(command, options->submission);
+  add_submission_options(command, arguments->submission);
+  add_timing_options(command, arguments->submission);
   command
-      .add_option("--file", options->file,
+      .add_option("--file", arguments->file,
                   "Send the cues in a JSON or JSON Lines file; - is standard input")
       ->type_name("FILE");
-  add_actions(command, options->action);
+  add_actions(command, arguments->action);
 }
 
 }  // namespace cuelock

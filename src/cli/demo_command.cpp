@@ -14,7 +14,7 @@ namespace {
 
 constexpr int kMaxDurationSeconds = 4h / 1s;
 
-struct DemoOptions {
+struct DemoArguments {
   RehearsalOptions rehearsal{.strict = true};
   std::optional<std::size_t> surface_count;
   int duration_seconds = 60;
@@ -40,60 +40,60 @@ void restart_for_operator(LocalCluster& cluster, const TerminationSignal& termin
   std::ignore = supervise_nodes(cluster, unwrap_result(config.list_local_nodes()), termination);
 }
 
-RehearsalResult run_demo_script(Rehearsal& rehearsal, const DemoOptions& options,
+RehearsalResult run_demo_script(Rehearsal& rehearsal, const DemoArguments& arguments,
                                 const TerminationSignal& termination) {
   ProgressDisplay& progress = rehearsal.get_progress();
   const ClusterConfig& config = rehearsal.get_cluster().get_config();
   // The verifier accepts only the script's requests, so this link is a viewer's.
   progress.print_event("Console: " + format_console_url(config, config.viewer_token));
   progress.print_event("       Its token is in " + (config.directory / "viewer.token").string());
-  auto result = run_demo_show(rehearsal, options.duration_seconds * 1s);
+  auto result = run_demo_show(rehearsal, arguments.duration_seconds * 1s);
   progress.print_text("\n" + format_summary(result, result.has_passed() ? "passed" : "FAILED"));
-  if (options.stay && result.has_passed())
+  if (arguments.stay && result.has_passed())
     restart_for_operator(rehearsal.get_cluster(), termination);
   return result;
 }
 
-Result<ExitStatus> run_demo(DemoOptions options) {
+Result<ExitStatus> run_demo(DemoArguments arguments) {
   const TerminationSignal termination;
   ProgressDisplay progress(stdout);
   const auto core_count = count_usable_cores();
-  const auto arena_surface_count = options.rehearsal.cluster.surface_count;
-  const auto surface_count = options.surface_count.value_or(choose_surface_count(core_count));
-  if (!options.surface_count && surface_count < arena_surface_count) {
+  const auto arena_surface_count = arguments.rehearsal.cluster.surface_count;
+  const auto surface_count = arguments.surface_count.value_or(choose_surface_count(core_count));
+  if (!arguments.surface_count && surface_count < arena_surface_count) {
     progress.print_text(
         fmt::format("Using {} surfaces instead of {} on this host (usable cores: {}); --surfaces "
                     "overrides this.",
                     surface_count, arena_surface_count, core_count));
   }
-  options.rehearsal.cluster.surface_count = surface_count;
+  arguments.rehearsal.cluster.surface_count = surface_count;
 
-  const auto result = run_rehearsal(options.rehearsal, termination, progress, [&](auto& rehearsal) {
-    return run_demo_script(rehearsal, options, termination);
-  });
+  const auto result = run_rehearsal(
+      arguments.rehearsal, termination, progress,
+      [&](auto& rehearsal) { return run_demo_script(rehearsal, arguments, termination); });
   if (!result) return tl::unexpected(result.error());
-  return result->has_passed() ? ExitStatus::kSuccess : ExitStatus::kFailure;
+  return to_exit_status(result->has_passed());
 }
 
 }  // namespace
 
 void add_demo_command(CLI::App& program) {
-  auto options = std::make_shared<DemoOptions>();
+  auto arguments = std::make_shared<DemoArguments>();
   CLI::App& command =
       add_command(program, "demo", "Run a short show with bursts and failures, and verify it",
-                  [options] { return run_demo(*options); });
+                  [arguments] { return run_demo(*arguments); });
   command
-      .add_option("--surfaces", options->surface_count,
+      .add_option("--surfaces", arguments->surface_count,
                   "Number of surfaces (default: 48, or fewer on a host with under 8 cores)")
       ->check(CLI::Range(std::size_t{1}, kMaxSurfaceCount));
   command
-      .add_option("--duration", options->duration_seconds,
+      .add_option("--duration", arguments->duration_seconds,
                   "Length of the show in seconds; its faults take about 6 s in any case")
       ->capture_default_str()
       ->check(CLI::Range(1, kMaxDurationSeconds));
-  command.add_flag("--stay", options->stay,
+  command.add_flag("--stay", arguments->stay,
                    "After the report, restart the cluster for the operator console until Ctrl-C");
-  add_rehearsal_options(command, options->rehearsal);
+  add_rehearsal_options(command, arguments->rehearsal);
 }
 
 }  // namespace cuelock

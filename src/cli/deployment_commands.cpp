@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <boost/json/serialize.hpp>
 #include <boost/json/value_from.hpp>
 
 #include "cli/commands.h"
@@ -36,7 +35,7 @@ void print_progress(const std::string& line) {
 /// An error is a refusal by the cluster, not bad input.
 ExitStatus report_outcome(const Result<>& result) {
   if (!result) print_error(result.error().message);
-  return result ? ExitStatus::kSuccess : ExitStatus::kFailure;
+  return to_exit_status(result.has_value());
 }
 
 ExitStatus print_plan(const RigPlan& plan, bool json) {
@@ -48,9 +47,8 @@ ExitStatus print_plan(const RigPlan& plan, bool json) {
                                           {"rack", host.rack},
                                           {"processes", boost::json::value_from(host.endpoints)}});
     }
-    fmt::print("{}\n",
-               serialize(boost::json::object{
-                   {"hosts", hosts}, {"accepted_risks", boost::json::value_from(plan.risks)}}));
+    print_json(boost::json::object{{"hosts", hosts},
+                                   {"accepted_risks", boost::json::value_from(plan.risks)}});
     return ExitStatus::kSuccess;
   }
   constexpr std::string_view kRowFormat = "{:15} {:15} {:10} {}\n";

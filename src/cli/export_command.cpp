@@ -17,7 +17,7 @@ Result<ExitStatus> run_export(const std::filesystem::path& directory,
   if (!errors) return tl::unexpected(errors.error());
   if (!std::cout.flush()) errors->emplace_back("cannot write the export to standard output");
   for (const std::string& message : *errors) print_error(message);
-  return errors->empty() ? ExitStatus::kSuccess : ExitStatus::kFailure;
+  return to_exit_status(errors->empty());
 }
 
 CLI::App& add_export_subcommand(CLI::App& parent, const std::string& name,

@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include <boost/json/serialize.hpp>
 #include <boost/json/value_from.hpp>
 
 #include "cli/activation_commands.h"
@@ -65,7 +64,7 @@ Result<LocalPlayers> load_local_players(const std::filesystem::path& directory) 
   return LocalPlayers{*std::move(config), *std::move(nodes)};
 }
 
-Result<ExitStatus> run_stage(const MediaArguments& arguments) {
+Result<ExitStatus> run_media_stage(const MediaArguments& arguments) {
   const auto local = load_local_players(arguments.cluster_directory);
   if (!local) return tl::unexpected(local.error());
   enter_background("cuelock", BackgroundPriority::kLow);
@@ -84,7 +83,7 @@ Result<ExitStatus> run_stage(const MediaArguments& arguments) {
                                      {"reused_bytes", totals.reused_bytes},
                                      {"present_bytes", totals.present_bytes},
                                      {"removed_assets", boost::json::value_from(removed_assets)}};
-    fmt::print("{}\n", serialize(object));
+    print_json(object);
     return ExitStatus::kSuccess;
   }
   fmt::print("Staged version {} (assets: {}, local players: {}).\n", version, asset_count,
@@ -104,7 +103,7 @@ void print_damage(const ClusterConfig& config, const DamagedFile& file) {
              file.path.string(), fmt::join(ranges, ", "), file.chunk_count, file.cause);
 }
 
-Result<ExitStatus> run_verify(const MediaArguments& arguments) {
+Result<ExitStatus> run_media_verify(const MediaArguments& arguments) {
   const auto local = load_local_players(arguments.cluster_directory);
   if (!local) return tl::unexpected(local.error());
   std::vector<MediaVersion> versions = list_media_versions(local->config);
@@ -137,7 +136,7 @@ void add_media_command(CLI::App& program) {
 
   CLI::App& stage =
       add_command(media, "stage", "Install a directory as a version for this machine's players",
-                  [arguments] { return run_stage(*arguments); });
+                  [arguments] { return run_media_stage(*arguments); });
   stage
       .add_option("DIR", arguments->stage_options.source_directory,
                   "All media files of the version")
@@ -155,7 +154,7 @@ void add_media_command(CLI::App& program) {
 
   CLI::App& verify =
       add_command(media, "verify", "Read and hash the media files of this machine's players",
-                  [arguments] { return run_verify(*arguments); });
+                  [arguments] { return run_media_verify(*arguments); });
   verify.add_option("VERSION", arguments->version, "Default: every version")->type_name("");
   add_cluster_option(verify, arguments->cluster_directory);
 

@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <boost/json/serialize.hpp>
 #include <memory>
 
 #include "cli/commands.h"
@@ -34,7 +33,7 @@ void print_nodes_json(const ClusterConfig& config) {
     }
     nodes.push_back(std::move(object));
   }
-  fmt::print("{}\n", serialize(nodes));
+  print_json(nodes);
 }
 
 void print_nodes_table(const ClusterConfig& config) {

@@ -1,5 +1,3 @@
-#include <boost/json/serialize.hpp>
-
 #include "cli/commands.h"
 #include "deploy/preflight.h"
 #include "maintenance/maintenance_client.h"
@@ -24,7 +22,7 @@ std::string_view get_verdict(const Findings& findings) {
   return has_passed(findings) ? "warning" : "failed";
 }
 
-void print_json(const std::vector<Findings>& checks, bool passed) {
+void print_checks_json(const std::vector<Findings>& checks, bool passed) {
   boost::json::array array;
   for (const Findings& findings : checks) {
     boost::json::array encoded;
@@ -39,10 +37,10 @@ void print_json(const std::vector<Findings>& checks, bool passed) {
                                         {"status", get_verdict(findings)},
                                         {"findings", encoded}});
   }
-  fmt::print("{}\n", serialize(boost::json::object{{"passed", passed}, {"checks", array}}));
+  print_json(boost::json::object{{"passed", passed}, {"checks", array}});
 }
 
-void print_text(const std::vector<Findings>& checks, bool passed) {
+void print_checks_text(const std::vector<Findings>& checks, bool passed) {
   for (std::size_t index = 0; index < checks.size(); ++index) {
     const Findings& findings = checks[index];
     fmt::print("{:11} {}\n", kPreflightCheckNames.at(index), get_verdict(findings));
@@ -68,8 +66,8 @@ Result<ExitStatus> run_preflight(const PreflightArguments& arguments) {
     checks.push_back(run_drill(*config, observation.status->out_of_service));
   }
   const bool passed = std::ranges::all_of(checks, has_passed);
-  (arguments.json ? print_json : print_text)(checks, passed);
-  return passed ? ExitStatus::kSuccess : ExitStatus::kFailure;
+  (arguments.json ? print_checks_json : print_checks_text)(checks, passed);
+  return to_exit_status(passed);
 }
 
 }  // namespace

@@ -15,14 +15,14 @@ If that is impossible, make sure that the missing voters are stopped, then run:
 
   cuelock recover --force)";
 
-struct RecoverOptions {
+struct RecoverArguments {
   std::filesystem::path directory;
   bool force = false;
 };
 
-Result<ExitStatus> run_recover(const RecoverOptions& options) {
-  if (!options.force) return make_error("recover needs --force\n{}", kRisk);
-  const auto config = load_cluster_config(options.directory);
+Result<ExitStatus> run_recover(const RecoverArguments& arguments) {
+  if (!arguments.force) return make_error("recover needs --force\n{}", kRisk);
+  const auto config = load_cluster_config(arguments.directory);
   if (!config) return tl::unexpected(config.error());
   const auto& rig = config->rig;
   const ClusterClient client(*config);
@@ -40,11 +40,10 @@ Result<ExitStatus> run_recover(const RecoverOptions& options) {
     }
   }
   if (reachable_voters.size() <= rig.voter_count / 2) {
-    print_error(fmt::format(
+    return report_failure(fmt::format(
         "{} of {} voters are reachable; recovery needs a majority. Start more voters, with empty "
         "data directories if their disks are lost.",
         reachable_voters.size(), rig.voter_count));
-    return ExitStatus::kFailure;
   }
   for (const auto voter : reachable_voters) {
     const auto result = client.force_recovery(voter);
@@ -54,11 +53,10 @@ Result<ExitStatus> run_recover(const RecoverOptions& options) {
   const auto elected = client.wait_until(
       [](const ClusterStatus& status) { return status.leader.has_value(); }, kElectionTimeout);
   if (!elected) {
-    print_error(fmt::format(
+    return report_failure(fmt::format(
         "no leader was elected within {} s. Recovery needs a running sink, and a cue log on the "
         "sink or on one voter; see `cuelock status`.",
         kElectionTimeout / 1s));
-    return ExitStatus::kFailure;
   }
   fmt::print("{} is the leader.\n", rig.get_node_name(elected->leader.value()));
   return ExitStatus::kSuccess;
@@ -67,12 +65,12 @@ Result<ExitStatus> run_recover(const RecoverOptions& options) {
 }  // namespace
 
 void add_recover_command(CLI::App& program) {
-  auto options = std::make_shared<RecoverOptions>();
+  auto arguments = std::make_shared<RecoverArguments>();
   CLI::App& command =
       add_command(program, "recover", "Force an election when lost voters cannot be restarted",
-                  [options] { return run_recover(*options); });
-  add_cluster_option(command, options->directory);
-  command.add_flag("--force", options->force, "Accept the risk described below");
+                  [arguments] { return run_recover(*arguments); });
+  add_cluster_option(command, arguments->directory);
+  command.add_flag("--force", arguments->force, "Accept the risk described below");
   command.footer(kRisk);
 }
 

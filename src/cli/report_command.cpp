@@ -44,8 +44,7 @@ Result<ExitStatus> run_report(const ReportArguments& arguments) {
                     path.string(), kept ? " (kept, because rotation has removed frame logs)" : "");
   }
   fmt::print("{}", arguments.json ? boost::json::serialize(results) + "\n" : text);
-  return std::ranges::all_of(*pages, &PerformancePage::passed) ? ExitStatus::kSuccess
-                                                               : ExitStatus::kFailure;
+  return to_exit_status(std::ranges::all_of(*pages, &PerformancePage::passed));
 }
 
 }  // namespace

@@ -64,7 +64,7 @@ ExitStatus print_summary(const Show& show, bool json) {
                                       {"list_count", show.lists.size()},
                                       {"cue_count", cue_count},
                                       {"action_count", action_count}};
-    fmt::print("{}\n", serialize(summary));
+    print_json(summary);
   } else {
     fmt::print("The show is valid (lists: {}, cues: {}, actions: {}).\n", show.lists.size(),
                cue_count, action_count);
@@ -72,13 +72,13 @@ ExitStatus print_summary(const Show& show, bool json) {
   return ExitStatus::kSuccess;
 }
 
-Result<ExitStatus> run_check(const ShowArguments& arguments, const ClusterConfig& config) {
+Result<ExitStatus> run_show_check(const ShowArguments& arguments, const ClusterConfig& config) {
   return read_show_file(get_show_path(arguments), config).map([&](const Show& show) {
     return print_summary(show, arguments.json);
   });
 }
 
-Result<ExitStatus> run_load(const ShowArguments& arguments, const ClusterConfig& config) {
+Result<ExitStatus> run_show_load(const ShowArguments& arguments, const ClusterConfig& config) {
   const fs::path path = get_show_path(arguments);
   const auto text = read_file(path, kMaxShowFileBytes);
   if (!text) return tl::unexpected(text.error());
@@ -86,24 +86,21 @@ Result<ExitStatus> run_load(const ShowArguments& arguments, const ClusterConfig&
   if (reply) {
     fmt::print("{}\n", arguments.json ? serialize(encode_reply("", *reply, config.rig))
                                       : path.string() + ": " + format_reply(*reply, config.rig));
-    return reply->status == ReplyStatus::kAcknowledged ? ExitStatus::kSuccess
-                                                       : ExitStatus::kFailure;
+    return to_exit_status(is_acknowledged(reply));
   }
   // Parsing is most of a load's time, so it is repeated here only to tell bad input from a failure.
   return read_show_file(path, config).map([&](const Show& /*show*/) {
-    print_error(reply.error().message);
-    return ExitStatus::kFailure;
+    return report_failure(reply.error().message);
   });
 }
 
-Result<ExitStatus> run_export(const ShowArguments& arguments, const ClusterConfig& config) {
+Result<ExitStatus> run_show_export(const ShowArguments& arguments, const ClusterConfig& config) {
   const auto text = ClusterClient(config).export_show();
   if (text) return write_output(arguments, *text);
-  print_error(text.error().message);
-  return ExitStatus::kFailure;
+  return report_failure(text.error().message);
 }
 
-Result<ExitStatus> run_import(const ShowArguments& arguments, const ClusterConfig& config) {
+Result<ExitStatus> run_show_import(const ShowArguments& arguments, const ClusterConfig& config) {
   ImportOptions options = arguments.import_options;
   if (arguments.timecode_rate) {
     const auto rate = parse_timecode_rate(*arguments.timecode_rate);
@@ -160,8 +157,8 @@ void add_show_command(CLI::App& program) {
     return &command;
   };
   for (CLI::App* command :
-       {add_subcommand("check", "Check a show file; the cluster need not run", run_check),
-        add_subcommand("load", "Replace the loaded show; running cues continue", run_load)}) {
+       {add_subcommand("check", "Check a show file; the cluster need not run", run_show_check),
+        add_subcommand("load", "Replace the loaded show; running cues continue", run_show_load)}) {
     // An unset shell variable must not select the default file.
     command
         ->add_option("FILE", arguments->input_path,
@@ -170,10 +167,10 @@ void add_show_command(CLI::App& program) {
     add_json_flag(*command, arguments->json);
   }
   CLI::App* const import_command =
-      add_subcommand("import", "Convert a cue sheet to a show file", run_import);
+      add_subcommand("import", "Convert a cue sheet to a show file", run_show_import);
   add_import_options(*import_command, *arguments);
   for (CLI::App* command :
-       {import_command, add_subcommand("export", "Print the loaded show", run_export)}) {
+       {import_command, add_subcommand("export", "Print the loaded show", run_show_export)}) {
     command->add_option("-o,--output", arguments->output_path,
                         "File to write (default: standard output)");
     command->add_flag("--force", arguments->force, "Replace the output file if it exists");

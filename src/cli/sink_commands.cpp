@@ -1,5 +1,3 @@
-#include <boost/json/serialize.hpp>
-
 #include "api/json_reader.h"
 #include "api/reply_json.h"
 #include "cli/commands.h"
@@ -8,7 +6,7 @@
 namespace cuelock {
 namespace {
 
-struct SinkCommandOptions {
+struct SinkCommandArguments {
   std::filesystem::path directory;
   bool json = false;
   std::string player_name;
@@ -18,38 +16,35 @@ bool takes_player(SinkVerb verb) {
   return verb != SinkVerb::kMute && verb != SinkVerb::kRestore;
 }
 
-Result<ExitStatus> run_sink_command(SinkVerb verb, const SinkCommandOptions& options) {
-  const auto config = load_cluster_config(options.directory);
+Result<ExitStatus> run_sink_command(SinkVerb verb, const SinkCommandArguments& arguments) {
+  const auto config = load_cluster_config(arguments.directory);
   if (!config) return tl::unexpected(config.error());
-  const auto player = config->find_node(options.player_name).value_or(NodeId());
+  const auto player = config->find_node(arguments.player_name).value_or(NodeId());
   if (takes_player(verb) && config->rig.get_role(player) != Role::kPlayer) {
     return make_error("PLAYER is \"{}\"; it must be a player that `cuelock nodes` lists",
-                      options.player_name);
+                      arguments.player_name);
   }
   const auto reply = ClusterClient(*config).send_sink_command(verb, player);
-  if (!reply) {
-    print_error(reply.error().message);
-    return ExitStatus::kFailure;
-  }
+  if (!reply) return report_failure(reply.error().message);
   const boost::json::value result = encode_sink_reply(verb, *reply, config->rig);
-  if (options.json) {
-    fmt::print("{}\n", serialize(result));
+  if (arguments.json) {
+    print_json(result);
   } else {
     fmt::print("{}{}{}\n", get_status_name(reply->status), is_acknowledged(reply) ? "" : ". ",
                ObjectReader(result).read_string("message"));
   }
-  return is_acknowledged(reply) ? ExitStatus::kSuccess : ExitStatus::kFailure;
+  return to_exit_status(is_acknowledged(reply));
 }
 
 void add_sink_command(CLI::App& program, const std::string& name, SinkVerb verb,
                       const std::string& description) {
-  auto options = std::make_shared<SinkCommandOptions>();
+  auto arguments = std::make_shared<SinkCommandArguments>();
   CLI::App& command = add_command(program, name, description,
-                                  [verb, options] { return run_sink_command(verb, *options); });
+                                  [verb, arguments] { return run_sink_command(verb, *arguments); });
   if (takes_player(verb))
-    command.add_option("PLAYER", options->player_name, "Player name")->required();
-  add_cluster_option(command, options->directory);
-  add_json_flag(command, options->json);
+    command.add_option("PLAYER", arguments->player_name, "Player name")->required();
+  add_cluster_option(command, arguments->directory);
+  add_json_flag(command, arguments->json);
   command.footer("This command goes straight to the sink, and needs no voter.");
 }
 

@@ -13,7 +13,7 @@ namespace {
 constexpr int kMaxTimeoutSeconds = 86'400;
 constexpr Duration kWatchInterval = 500ms;
 
-struct StatusOptions {
+struct StatusArguments {
   std::filesystem::path directory;
   bool json = false;
   bool watch = false;
@@ -23,40 +23,39 @@ struct StatusOptions {
 };
 
 Result<NodeStatus> fetch_status(const ClusterClient& client, std::optional<NodeId> node,
-                                const StatusOptions& options) {
+                                const StatusArguments& arguments) {
   if (node) return client.fetch_status(*node);
-  if (options.wait_condition.empty()) return client.fetch_status();
+  if (arguments.wait_condition.empty()) return client.fetch_status();
   return client.wait_until(
-      options.wait_condition == "ready" ? &ClusterStatus::ready : &ClusterStatus::redundant,
-      std::chrono::seconds(options.timeout_seconds));
+      arguments.wait_condition == "ready" ? &ClusterStatus::ready : &ClusterStatus::redundant,
+      std::chrono::seconds(arguments.timeout_seconds));
 }
 
-ExitStatus print_status(const Result<NodeStatus>& status, const StatusOptions& options,
+ExitStatus print_status(const Result<NodeStatus>& status, const StatusArguments& arguments,
                         const Rig& rig) {
   constexpr std::string_view kClearScreen = "\x1b[H\x1b[2J";
-  if (options.watch && !options.json && ::isatty(STDOUT_FILENO) != 0) fmt::print(kClearScreen);
+  if (arguments.watch && !arguments.json && ::isatty(STDOUT_FILENO) != 0) fmt::print(kClearScreen);
   if (status)
-    fmt::print("{}", options.json ? serialize(status->json) + "\n" : format_status(*status, rig));
+    fmt::print("{}", arguments.json ? serialize(status->json) + "\n" : format_status(*status, rig));
   std::fflush(stdout);
   if (status) return ExitStatus::kSuccess;
-  print_error(status.error().message);
-  return ExitStatus::kFailure;
+  return report_failure(status.error().message);
 }
 
-Result<ExitStatus> run_status(const StatusOptions& options) {
-  const auto config = load_cluster_config(options.directory);
+Result<ExitStatus> run_status(const StatusArguments& arguments) {
+  const auto config = load_cluster_config(arguments.directory);
   if (!config) return tl::unexpected(config.error());
   const auto& rig = config->rig;
-  const auto node = config->find_node(options.node_name);
-  if (!options.node_name.empty() && (!node || rig.get_role(*node) == Role::kPlayer)) {
+  const auto node = config->find_node(arguments.node_name);
+  if (!arguments.node_name.empty() && (!node || rig.get_role(*node) == Role::kPlayer)) {
     return make_error("--node is \"{}\"; it must be sink, or voter-0 to voter-{}",
-                      options.node_name, rig.voter_count - 1);
+                      arguments.node_name, rig.voter_count - 1);
   }
   const ClusterClient client(*config);
-  if (!options.watch) return print_status(fetch_status(client, node, options), options, rig);
+  if (!arguments.watch) return print_status(fetch_status(client, node, arguments), arguments, rig);
   const TerminationSignal termination;
   do {
-    print_status(fetch_status(client, node, options), options, rig);
+    print_status(fetch_status(client, node, arguments), arguments, rig);
   } while (!termination.wait_for(kWatchInterval));
   return ExitStatus::kSuccess;
 }
@@ -64,20 +63,20 @@ Result<ExitStatus> run_status(const StatusOptions& options) {
 }  // namespace
 
 void add_status_command(CLI::App& program) {
-  auto options = std::make_shared<StatusOptions>();
+  auto arguments = std::make_shared<StatusArguments>();
   CLI::App& command = add_command(program, "status", "Show the leader, the surfaces and any alarms",
-                                  [options] { return run_status(*options); });
-  add_cluster_option(command, options->directory);
-  add_json_flag(command, options->json);
-  command.add_option("--node", options->node_name, "Ask this voter, or sink")->type_name("NAME");
-  command.add_option("--wait", options->wait_condition, "First wait for this condition")
+                                  [arguments] { return run_status(*arguments); });
+  add_cluster_option(command, arguments->directory);
+  add_json_flag(command, arguments->json);
+  command.add_option("--node", arguments->node_name, "Ask this voter, or sink")->type_name("NAME");
+  command.add_option("--wait", arguments->wait_condition, "First wait for this condition")
       ->check(CLI::IsMember({"ready", "redundant"}))
       ->excludes("--node");
-  command.add_option("--timeout", options->timeout_seconds, "Seconds after which --wait fails")
+  command.add_option("--timeout", arguments->timeout_seconds, "Seconds after which --wait fails")
       ->check(CLI::Range(0, kMaxTimeoutSeconds))
       ->capture_default_str()
       ->needs("--wait");
-  command.add_flag("--watch", options->watch, "Repeat twice a second until interrupted")
+  command.add_flag("--watch", arguments->watch, "Repeat twice a second until interrupted")
       ->excludes("--wait");
   command.footer(R"(Examples:
   cuelock status --cluster arena

@@ -1,6 +1,5 @@
 #include "cli/submission.h"
 
-#include <boost/json/serialize.hpp>
 #include <future>
 
 #include "api/reply_json.h"
@@ -28,17 +27,17 @@ Result<Reply> submit_or_mute(const ClusterClient& client, const Request& panic) 
 
 }  // namespace
 
-void add_submission_options(CLI::App& command, SubmissionOptions& options) {
-  add_cluster_option(command, options.directory);
-  add_json_flag(command, options.json);
-  add_field_option<std::string>(command, "--request-id", options.fields, "request_id",
+void add_submission_options(CLI::App& command, SubmissionArguments& arguments) {
+  add_cluster_option(command, arguments.directory);
+  add_json_flag(command, arguments.json);
+  add_field_option<std::string>(command, "--request-id", arguments.fields, "request_id",
                                 "Repeat an id to retry without running twice (default: random)");
-  add_field_option<std::string>(command, "--console", options.fields, "console",
+  add_field_option<std::string>(command, "--console", arguments.fields, "console",
                                 "Name of the sender, for the cue log");
 }
 
-void add_timing_options(CLI::App& command, SubmissionOptions& options) {
-  auto& fields = options.fields;
+void add_timing_options(CLI::App& command, SubmissionArguments& arguments) {
+  auto& fields = arguments.fields;
   add_field_option<std::int64_t>(command, "--at-frame", fields, "at_frame",
                                  "Run at this show frame");
   add_field_option<std::int64_t>(command, "--delay-frames", fields, "delay_frames",
@@ -47,18 +46,17 @@ void add_timing_options(CLI::App& command, SubmissionOptions& options) {
                                  "Refuse rather than defer by more than this (default: 60)");
 }
 
-Result<ExitStatus> submit_requests(const SubmissionOptions& options,
+Result<ExitStatus> submit_requests(const SubmissionArguments& arguments,
                                    const RequestSource& make_requests) {
-  const auto config = load_cluster_config(options.directory);
+  const auto config = load_cluster_config(arguments.directory);
   if (!config) return tl::unexpected(config.error());
   const ClusterClient client(*config);
   const auto requests = make_requests(load_name_index(*config), client);
   if (!requests) return tl::unexpected(requests.error());
 
-  const bool is_panic =
-      has_verb(requests->front(), [](TransportVerb verb) { return verb == TransportVerb::kPanic; });
-  const auto replies = is_panic ? std::vector{submit_or_mute(client, requests->front())}
-                                : client.submit_cues(*requests);
+  const auto replies = has_verb(requests->front(), is_panic)
+                           ? std::vector{submit_or_mute(client, requests->front())}
+                           : client.submit_cues(*requests);
   auto exit_status = ExitStatus::kSuccess;
   for (std::size_t index = 0; index < replies.size(); ++index) {
     const auto& request_id = (*requests)[index].request_id;
@@ -66,8 +64,8 @@ Result<ExitStatus> submit_requests(const SubmissionOptions& options,
     if (!is_acknowledged(reply)) exit_status = ExitStatus::kFailure;
     if (!reply) {
       print_error(fmt::format("{} did not run: {}", request_id, reply.error().message));
-    } else if (options.json) {
-      fmt::print("{}\n", serialize(encode_reply(request_id, *reply, config->rig)));
+    } else if (arguments.json) {
+      print_json(encode_reply(request_id, *reply, config->rig));
     } else {
       fmt::print("{}: {}\n", request_id, format_reply(*reply, config->rig));
     }
@@ -75,9 +73,9 @@ Result<ExitStatus> submit_requests(const SubmissionOptions& options,
   return exit_status;
 }
 
-Result<ExitStatus> submit_fields(const SubmissionOptions& options) {
-  return submit_requests(options, [&](NameIndex names, const ClusterClient& client) {
-    auto fields = options.fields;
+Result<ExitStatus> submit_fields(const SubmissionArguments& arguments) {
+  return submit_requests(arguments, [&](NameIndex names, const ClusterClient& client) {
+    auto fields = arguments.fields;
     fields.emplace("request_id", generate_request_id());
     auto request = decode_request(fields, names);
     if (!request && client.add_surface_groups(names)) request = decode_request(fields, names);

@@ -12,7 +12,7 @@
 
 namespace cuelock {
 
-struct SubmissionOptions {
+struct SubmissionArguments {
   std::filesystem::path directory;
   bool json = false;
   /// Request fields given on the command line.
@@ -31,17 +31,17 @@ CLI::Option* add_field_option(CLI::App& command, const std::string& name,
 }
 
 /// --cluster, --json, --request-id and --console.
-void add_submission_options(CLI::App& command, SubmissionOptions& options);
+void add_submission_options(CLI::App& command, SubmissionArguments& arguments);
 /// --at-frame, --delay-frames and --max-delay-frames.
-void add_timing_options(CLI::App& command, SubmissionOptions& options);
+void add_timing_options(CLI::App& command, SubmissionArguments& arguments);
 
 /// The names lack the surface groups, which the client can add.
 using RequestSource = std::function<Result<std::vector<Request>>(NameIndex, const ClusterClient&)>;
 
 /// Sends one request or several cues, and prints one line per reply.
-[[nodiscard]] Result<ExitStatus> submit_requests(const SubmissionOptions& options,
+[[nodiscard]] Result<ExitStatus> submit_requests(const SubmissionArguments& arguments,
                                                  const RequestSource& make_requests);
-/// Sends the request that `options.fields` describes.
-[[nodiscard]] Result<ExitStatus> submit_fields(const SubmissionOptions& options);
+/// Sends the request that `arguments.fields` describes.
+[[nodiscard]] Result<ExitStatus> submit_fields(const SubmissionArguments& arguments);
 
 }  // namespace cuelock

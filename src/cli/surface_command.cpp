@@ -6,13 +6,13 @@ namespace {
 
 void add_service_change(CLI::App& parent, const std::string& name, const std::string& description,
                         bool in_service) {
-  auto options = std::make_shared<SubmissionOptions>();
-  options->fields["in_service"] = in_service;
+  auto arguments = std::make_shared<SubmissionArguments>();
+  arguments->fields["in_service"] = in_service;
   CLI::App& command =
-      add_command(parent, name, description, [options] { return submit_fields(*options); });
-  add_field_option<std::string>(command, "NAME", options->fields, "surface", "Surface name")
+      add_command(parent, name, description, [arguments] { return submit_fields(*arguments); });
+  add_field_option<std::string>(command, "NAME", arguments->fields, "surface", "Surface name")
       ->required();
-  add_submission_options(command, *options);
+  add_submission_options(command, *arguments);
 }
 
 }  // namespace

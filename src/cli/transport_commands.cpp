@@ -6,19 +6,19 @@ namespace {
 
 using enum TransportVerb;
 
-struct TransportOptions {
-  SubmissionOptions submission;
+struct TransportArguments {
+  SubmissionArguments submission;
   boost::json::object operation;
 };
 
 CLI::App& add_verb(CLI::App& parent, const std::string& name, TransportVerb verb,
                    const std::string& description) {
-  auto options = std::make_shared<TransportOptions>();
-  auto& operation = options->operation;
+  auto arguments = std::make_shared<TransportArguments>();
+  auto& operation = arguments->operation;
   operation["verb"] = get_verb_name(verb);
-  CLI::App& command = add_command(parent, name, description, [options] {
-    options->submission.fields["operations"].emplace_array().emplace_back(options->operation);
-    return submit_fields(options->submission);
+  CLI::App& command = add_command(parent, name, description, [arguments] {
+    arguments->submission.fields["operations"].emplace_array().emplace_back(arguments->operation);
+    return submit_fields(arguments->submission);
   });
   if (uses_list(verb)) {
     add_field_option<std::string>(command, "--list", operation, "list",
@@ -40,8 +40,8 @@ CLI::App& add_verb(CLI::App& parent, const std::string& name, TransportVerb verb
   if (verb == kStartPerformance) {
     add_field_option<std::string>(command, "NAME", operation, "name", "Name, for the report");
   }
-  add_submission_options(command, options->submission);
-  if (verb == kGo || verb == kStart) add_timing_options(command, options->submission);
+  add_submission_options(command, arguments->submission);
+  if (verb == kGo || verb == kStart) add_timing_options(command, arguments->submission);
   return command;
 }
 

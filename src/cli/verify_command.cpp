@@ -24,7 +24,7 @@ Result<ExitStatus> run_verify(const VerifyArguments& arguments) {
   } else {
     fmt::print("{}", format_report_text(*report, arguments.strict));
   }
-  return report->has_passed(arguments.strict) ? ExitStatus::kSuccess : ExitStatus::kFailure;
+  return to_exit_status(report->has_passed(arguments.strict));
 }
 
 void add_file_option(CLI::App& command, const std::string& name,
