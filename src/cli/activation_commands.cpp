@@ -81,15 +81,22 @@ Result<ExitStatus> run_media_status(const SubmissionArguments& arguments) {
 
 }  // namespace
 
+void add_version_argument(CLI::App& command, std::optional<std::string>& prefix,
+                          std::string_view default_description) {
+  // add_option would treat an empty argument, such as an unset shell variable, as missing.
+  command
+      .add_option_function<std::string>(
+          "VERSION", [&prefix](const std::string& text) { prefix = text; },
+          fmt::format("A version or a unique prefix (default: {})", default_description))
+      ->type_name("");
+}
+
 void add_activation_commands(CLI::App& media) {
   auto arguments = std::make_shared<ActivationArguments>();
   CLI::App& activate =
       add_command(media, "activate", "Switch every surface to a staged version on one frame",
                   [arguments] { return run_activate(*arguments); });
-  activate
-      .add_option("VERSION", arguments->version_prefix,
-                  "A version or a unique prefix (default: the newest staged on this machine)")
-      ->type_name("");
+  add_version_argument(activate, arguments->version_prefix, "the newest staged on this machine");
   add_submission_options(activate, arguments->submission);
 
   CLI::App& rollback = add_command(media, "rollback", "Activate the previously active version",

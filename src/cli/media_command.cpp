@@ -4,6 +4,7 @@
 
 #include "cli/activation_commands.h"
 #include "cli/commands.h"
+#include "client/version_prefix.h"
 #include "config/endpoints.h"
 #include "config/media_versions.h"
 #include "media/background.h"
@@ -15,7 +16,7 @@ namespace {
 struct MediaArguments {
   std::filesystem::path cluster_directory;
   StageOptions stage_options;
-  std::string version;
+  std::optional<std::string> version_prefix;
   bool json = false;
 };
 
@@ -107,10 +108,9 @@ Result<ExitStatus> run_media_verify(const MediaArguments& arguments) {
   const auto local = load_local_players(arguments.cluster_directory);
   if (!local) return tl::unexpected(local.error());
   std::vector<MediaVersion> versions = list_media_versions(local->config);
-  if (!arguments.version.empty()) {
-    const auto version = parse_media_version(arguments.version);
-    if (!version)
-      return make_error("VERSION is {:?}; it must have 16 hexadecimal digits", arguments.version);
+  if (arguments.version_prefix) {
+    const auto version = resolve_version_prefix(*arguments.version_prefix, versions);
+    if (!version) return tl::unexpected(version.error());
     versions.assign(1, *version);
   }
   enter_background("cuelock", BackgroundPriority::kLow);
@@ -155,7 +155,7 @@ void add_media_command(CLI::App& program) {
   CLI::App& verify =
       add_command(media, "verify", "Read and hash the media files of this machine's players",
                   [arguments] { return run_media_verify(*arguments); });
-  verify.add_option("VERSION", arguments->version, "Default: every version")->type_name("");
+  add_version_argument(verify, arguments->version_prefix, "every version");
   add_cluster_option(verify, arguments->cluster_directory);
 
   add_activation_commands(media);

@@ -52,7 +52,14 @@ def test_changed_byte_copies_one_chunk_into_a_new_version(cluster, source_direct
     directory = cluster.get_media_directory(cluster.players[0]) / "versions"
     paths = [directory / result["version"] / "Logo.media" for result in (first, second)]
     assert paths[0].samefile(paths[1])
-    run_cuelock("media", "verify", "--cluster", cluster.directory)
+    verify = ["media", "verify", "--cluster", cluster.directory]
+    assert run_cuelock(*verify).stdout.count("is intact") == 3
+    assert run_cuelock(*verify, first["version"][:8]).stdout.split()[1] == first["version"]
+    for command in ("verify", "activate"):
+        result = run_cuelock(
+            "media", command, "", "--cluster", cluster.directory, expected_status=2
+        )
+        assert 'VERSION is ""' in result.stderr
 
 
 def test_invalid_table_names_the_cause_and_stages_nothing(cluster, source_directory):
