@@ -35,7 +35,7 @@ void restart_for_operator(LocalCluster& cluster, const TerminationSignal& termin
   const auto history_path = config.directory / kHistoryFileName;
   auto history = unwrap_result(read_history_file(history_path, load_name_index(config)));
   history.complete = false;  // It will lack the operator's requests.
-  unwrap_result(write_history_file(history_path, history, config.rig));
+  write_history_file(history_path, history, config.rig);
   fmt::print("\nRestarting the cluster. It returns muted; press Resume in the console.\n");
   std::ignore = supervise_nodes(cluster, unwrap_result(config.list_local_nodes()), termination);
 }

@@ -81,10 +81,9 @@ std::vector<std::string> describe_defects(const TickSummaries& ticks,
   for (const auto& [tick, summary] : ticks) {
     started = started || !summary.defective;
     if (!started || !summary.defective) continue;
-    // As in the verifier, a stall counts from two ticks before the frame.
+    const auto start = summary.nominal_start - (verify::kStallReachTicks * period);
     const auto cause =
-        find_cause({summary.nominal_start - (2 * period), summary.nominal_start + summary.lateness},
-                   faults, stall_index);
+        find_cause({start, summary.nominal_start + summary.lateness}, faults, stall_index);
     if (runs.empty() || runs.back().last_tick + 1 != tick || runs.back().cause != cause) {
       runs.push_back({.first_tick = tick, .cause = cause});
     }

@@ -341,8 +341,8 @@ void Rehearsal::write_evidence_files() {
   const auto sink_offset = clock_offsets_.at(get_rig().get_sink().value);
   const auto& directory = cluster_.get_config().directory;
   shift_evidence_times(sink_offset);
-  unwrap_result(write_history_file(directory / kHistoryFileName, history_, get_rig()));
-  unwrap_result(write_stalls_file(directory / kStallsFileName, stalls_));
+  write_history_file(directory / kHistoryFileName, history_, get_rig());
+  write_stalls_file(directory / kStallsFileName, stalls_);
   shift_evidence_times(-sink_offset);
 }
 

@@ -49,10 +49,9 @@ Object encode_table(std::int64_t total_count, const List& rows) {
 }
 
 Object encode_promise(const PromiseResult& promise) {
-  constexpr std::array kStatusNames{"held", "violated", "no_evidence"};
   return {{"name", promise.name},
           {promise.name, true},
-          {kStatusNames.at(static_cast<std::size_t>(promise.status)), true},
+          {kPromiseStatusNames.at(static_cast<std::size_t>(promise.status)), true},
           {"summary", promise.summary}};
 }
 

@@ -1,7 +1,6 @@
 #include "verify/evidence_files.h"
 
 #include <boost/json/serialize.hpp>
-#include <system_error>
 
 #include "api/http_api.h"
 #include "api/json_reader.h"
@@ -50,15 +49,6 @@ Result<> read_json_lines(const std::filesystem::path& path, const LineDecoder& d
   }
   if (!has_header) return make_error("{} is empty; it must start with a header", path.string());
   return {};
-}
-
-Result<> write_text(const std::filesystem::path& path, std::string_view text) {
-  try {
-    write_file(path, text);
-    return {};
-  } catch (const std::system_error& error) {
-    return make_error("{}", error.what());
-  }
 }
 
 std::string format_line(const json::object& object) {
@@ -173,13 +163,13 @@ Result<ClientHistory> read_history_file(const std::filesystem::path& path, const
   return read_json_lines(path, decode_header, decode_entry).map([&] { return std::move(history); });
 }
 
-Result<> write_history_file(const std::filesystem::path& path, const ClientHistory& history,
-                            const Rig& rig) {
+void write_history_file(const std::filesystem::path& path, const ClientHistory& history,
+                        const Rig& rig) {
   std::string text = format_line(
       {{"format", kHistoryFormat}, {"version", kFormatVersion}, {"complete", history.complete}});
   for (const CutOff& cut_off : history.cut_offs) text += format_line(encode_cut_off(cut_off, rig));
   for (const auto& attempt : history.attempts) text += format_line(encode_attempt(attempt, rig));
-  return write_text(path, text);
+  write_file(path, text);
 }
 
 Result<std::vector<TimeInterval>> read_stalls_file(const std::filesystem::path& path) {
@@ -189,13 +179,12 @@ Result<std::vector<TimeInterval>> read_stalls_file(const std::filesystem::path& 
   return read_json_lines(path, decode_header, decode_entry).map([&] { return std::move(stalls); });
 }
 
-Result<> write_stalls_file(const std::filesystem::path& path,
-                           const std::vector<TimeInterval>& stalls) {
+void write_stalls_file(const std::filesystem::path& path, const std::vector<TimeInterval>& stalls) {
   std::string text = format_line({{"format", kStallsFormat}, {"version", kFormatVersion}});
   for (const auto& [start, end] : stalls) {
     text += format_line({{"start_ns", to_nanoseconds(start)}, {"end_ns", to_nanoseconds(end)}});
   }
-  return write_text(path, text);
+  write_file(path, text);
 }
 
 }  // namespace cuelock

@@ -18,11 +18,12 @@ inline constexpr std::string_view kStallsFileName = "stalls.jsonl";
 
 [[nodiscard]] Result<ClientHistory> read_history_file(const std::filesystem::path& path,
                                                       const NameIndex& names);
-[[nodiscard]] Result<> write_history_file(const std::filesystem::path& path,
-                                          const ClientHistory& history, const Rig& rig);
+/// Throws std::system_error.
+void write_history_file(const std::filesystem::path& path, const ClientHistory& history,
+                        const Rig& rig);
 
 [[nodiscard]] Result<std::vector<TimeInterval>> read_stalls_file(const std::filesystem::path& path);
-[[nodiscard]] Result<> write_stalls_file(const std::filesystem::path& path,
-                                         const std::vector<TimeInterval>& stalls);
+/// Throws std::system_error.
+void write_stalls_file(const std::filesystem::path& path, const std::vector<TimeInterval>& stalls);
 
 }  // namespace cuelock

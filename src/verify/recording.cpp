@@ -24,12 +24,9 @@ Result<Evidence> read_evidence(const ClusterConfig& config, const VerifyOptions&
   if (!logs) return tl::unexpected(logs.error());
   Evidence evidence{config.rig, std::move(*logs)};
 
-  const auto history_path = options.history_file.value_or(config.directory / kHistoryFileName);
-  if (options.history_file || std::filesystem::exists(history_path)) {
-    auto history = read_history_file(history_path, load_name_index(config));
-    if (!history) return tl::unexpected(history.error());
-    evidence.history = std::move(*history);
-  }
+  auto history = read_recorded_history(config, options);
+  if (!history) return tl::unexpected(history.error());
+  evidence.history = std::move(*history);
   const auto stalls_path = options.stalls_file.value_or(config.directory / kStallsFileName);
   if (options.stalls_file || std::filesystem::exists(stalls_path)) {
     auto stalls = read_stalls_file(stalls_path);
@@ -40,6 +37,13 @@ Result<Evidence> read_evidence(const ClusterConfig& config, const VerifyOptions&
 }
 
 }  // namespace
+
+Result<ClientHistory> read_recorded_history(const ClusterConfig& config,
+                                            const VerifyOptions& options) {
+  const auto path = options.history_file.value_or(config.directory / kHistoryFileName);
+  if (!options.history_file && !std::filesystem::exists(path)) return ClientHistory();
+  return read_history_file(path, load_name_index(config));
+}
 
 Result<VerificationReport> verify_recording(const ClusterConfig& config,
                                             const VerifyOptions& options) {
@@ -85,11 +89,6 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
         "not checked");
   }
   return report;
-}
-
-Result<std::vector<RecordedPerformance>> list_recorded_performances(const ClusterConfig& config) {
-  DamageList damage;
-  return read_cluster_logs(config, damage).map(verify::list_performances);
 }
 
 }  // namespace cuelock

@@ -24,12 +24,12 @@ struct VerifyOptions {
   std::optional<std::int64_t> performance;
 };
 
+/// From VerifyOptions::history_file or its default; empty if the recording has no history.
+[[nodiscard]] Result<ClientHistory> read_recorded_history(const ClusterConfig& config,
+                                                          const VerifyOptions& options = {});
+
 /// Fails if an input cannot be read. A damaged frame log is a violation in the report.
 [[nodiscard]] Result<VerificationReport> verify_recording(const ClusterConfig& config,
                                                           const VerifyOptions& options = {});
-
-/// Reads only the cue logs.
-[[nodiscard]] Result<std::vector<RecordedPerformance>> list_recorded_performances(
-    const ClusterConfig& config);
 
 }  // namespace cuelock

@@ -166,6 +166,8 @@ struct RecordedPerformance {
 };
 
 enum class PromiseStatus : std::uint8_t { kHeld, kViolated, kNoEvidence };
+/// Indexed by PromiseStatus.
+inline constexpr std::array kPromiseStatusNames{"held", "violated", "no_evidence"};
 
 struct PromiseResult {
   std::string name;  ///< "P1" to "P6".

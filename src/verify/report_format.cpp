@@ -174,10 +174,9 @@ std::string format_report_text(const VerificationReport& report, bool strict) {
 }
 
 std::string format_report_json(const VerificationReport& report, const Rig& rig, bool strict) {
-  constexpr std::array kStatusNames{"held", "violated", "no_evidence"};
   json::object promises;
   for (const auto& [name, status, summary] : report.judge_promises()) {
-    promises[name] = {{"status", kStatusNames.at(static_cast<std::size_t>(status))},
+    promises[name] = {{"status", kPromiseStatusNames.at(static_cast<std::size_t>(status))},
                       {"summary", summary}};
   }
   json::object violations;

@@ -6,6 +6,10 @@
 
 namespace cuelock::verify {
 
+/// A stall delays a frame's records if it falls in the tick in which they are rendered, or in the
+/// tick before, whose work is then still pending.
+inline constexpr int kStallReachTicks = 2;
+
 class StallIndex {
  public:
   explicit StallIndex(std::vector<TimeInterval> stalls);

@@ -3,13 +3,6 @@
 #include <utility>
 
 namespace cuelock::verify {
-namespace {
-
-/// A stall delays a frame's records if it falls in the tick in which they are rendered, or in the
-/// tick before, whose work is then still pending.
-constexpr int kStallReachTicks = 2;
-
-}  // namespace
 
 TickChecker::TickChecker(const Evidence& evidence, LogInterpreter& interpreter,
                          VerificationReport& report)

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <memory>
-
 #include "model/frame_record.h"
 #include "verify/evidence.h"
 #include "verify/log_interpreter.h"
+#include "verify/tick_checker.h"
 
 namespace cuelock {
 
@@ -19,7 +18,8 @@ using RequestObserver = std::function<void(const verify::LoggedRequest&)>;
 class Verifier {
  public:
   explicit Verifier(Evidence evidence);
-  ~Verifier();
+  Verifier(const Verifier&) = delete;
+  Verifier& operator=(const Verifier&) = delete;
 
   /// Limits the report to one performance. Call it before the first tick.
   [[nodiscard]] Result<RecordedPerformance> select_performance(std::int64_t number);
@@ -33,8 +33,10 @@ class Verifier {
   void visit_requests(const RequestObserver& observe_request) const;
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  const Evidence evidence_;
+  VerificationReport report_;
+  verify::LogInterpreter interpreter_;
+  verify::TickChecker tick_checker_{evidence_, interpreter_, report_};
 };
 
 }  // namespace cuelock

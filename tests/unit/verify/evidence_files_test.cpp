@@ -30,15 +30,15 @@ class EvidenceFiles : public VerifierFixture {
 
 TEST_F(EvidenceFiles, RoundTripsAHistory) {
   append_released_cue("unanswered \"\n", 200, 138);
-  ASSERT_TRUE(write_history_file(path, history, rig));
+  write_history_file(path, history, rig);
   EXPECT_TRUE(read_history_file(path, NameIndex(rig)).value() == history);
 }
 
 TEST_F(EvidenceFiles, RoundTripsStalls) {
   stalls = {{LocalTime(1ns), LocalTime(2ns)}, {LocalTime(9000h + 1ns), LocalTime(9000h + 3ns)}};
-  ASSERT_TRUE(write_stalls_file(path, stalls));
+  write_stalls_file(path, stalls);
   EXPECT_EQ(read_stalls_file(path).value(), stalls);
-  EXPECT_FALSE(write_stalls_file(path / "not-a-directory", stalls));
+  EXPECT_THROW(write_stalls_file(path / "not-a-directory", stalls), std::system_error);
 }
 
 TEST_F(EvidenceFiles, AcceptsAByteOrderMarkCarriageReturnsAndBlankLines) {

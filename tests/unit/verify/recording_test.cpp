@@ -88,10 +88,9 @@ TEST_F(RecordedShow, VerifiesTwoSinkRunsWithTheDefaultFiles) {
   show.ticks.erase(132);
   show.remove_records(110, 110, 1);
   write_recording();
-  ASSERT_TRUE(write_history_file(config.directory / kHistoryFileName, show.history, config.rig));
-  ASSERT_TRUE(
-      write_stalls_file(config.directory / kStallsFileName,
-                        {{SampleShow::get_tick_start(109), SampleShow::get_tick_start(110)}}));
+  write_history_file(config.directory / kHistoryFileName, show.history, config.rig);
+  write_stalls_file(config.directory / kStallsFileName,
+                    {{SampleShow::get_tick_start(109), SampleShow::get_tick_start(110)}});
   int observed_count = 0;
   const auto report =
       verify_recording(config, {.observe_tick = [&](const ClosedTick&) { ++observed_count; }});
@@ -215,7 +214,7 @@ TEST_F(RecordedShow, ReportsEachPerformanceSeparately) {
   EXPECT_THAT(second.violations, ElementsAre(Key(Check::kWrongContentHash)));
   EXPECT_EQ(second.ticks.tick_count, 5);
   EXPECT_EQ(second.cues.released_count, 0);
-  EXPECT_EQ(list_recorded_performances(config).value().at(1).name, "Milan");
+  EXPECT_EQ(verify_recording(config).value().performances.at(1).name, "Milan");
   EXPECT_FALSE(verify_recording(config, {.performance = 3}));
 }
 
