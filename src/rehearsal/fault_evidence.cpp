@@ -13,13 +13,11 @@ void FaultEvidence::expect_in_report(std::string description, ReportPredicate pr
   report_expectations_.emplace_back(std::move(description), std::move(predicate));
 }
 
-void FaultEvidence::expect_takeover(std::string description, SurfaceId surface,
-                                    ShowFrame after_tick, ShowFrame last_tick) {
-  expect_in_report(std::move(description), [=](const VerificationReport& report) {
-    return std::ranges::any_of(report.ticks.takeovers, [&](const ObservedTakeover& takeover) {
-      return takeover.surface == surface && takeover.tick > after_tick &&
-             takeover.tick <= last_tick;
-    });
+void FaultEvidence::expect_takeover(std::string description, NodeId successor, Epoch previous_epoch,
+                                    ShowFrame last_tick) {
+  expect_record(std::move(description), {kDistantPast, kDistantFuture}, [=](const auto& judged) {
+    return judged.player == successor && judged.verdict == Verdict::kPresented &&
+           judged.record.epoch > previous_epoch && judged.record.show_frame <= last_tick;
   });
 }
 

@@ -20,8 +20,9 @@ class FaultEvidence {
   /// A tick that was closed during `interval` must have a record that satisfies `predicate`.
   void expect_record(std::string description, TimeInterval interval, RecordPredicate predicate);
   void expect_in_report(std::string description, ReportPredicate predicate);
-  /// `surface` must have a takeover on a tick in (`after_tick`, `last_tick`].
-  void expect_takeover(std::string description, SurfaceId surface, ShowFrame after_tick,
+  /// `successor` must be presented with an epoch above `previous_epoch`, by `last_tick`. It does
+  /// not use the report's list of takeovers, which is bounded.
+  void expect_takeover(std::string description, NodeId successor, Epoch previous_epoch,
                        ShowFrame last_tick);
   /// For an effect that the caller has already found to be missing.
   void report_missing(std::string description);

@@ -93,7 +93,7 @@ void MediaRecovery::measure_default_pass() {
 void MediaRecovery::kill_primary_during_pass() {
   const auto surface = config_.rig.get_surface(standby_);
   std::int64_t verified_bytes = 0;
-  ShowFrame kill_frame;
+  Epoch previous_epoch;
   comparison_.run_uncompared([&] {
     comparison_.restart_players({standby_}, [this] { damage_asset(); });
     // Until the new process reports, the sink has the completed pass of the previous one.
@@ -103,12 +103,12 @@ void MediaRecovery::kill_primary_during_pass() {
           return verified_bytes >= total_bytes_ * kKillPercent / 100 &&
                  verified_bytes < total_bytes_;
         });
-    kill_frame = rehearsal_.fetch_sink_status().show_frame.value();
+    previous_epoch = rehearsal_.fetch_sink_status().surfaces.at(surface.value).epoch;
     rehearsal_.kill_player(primary_);
   });
   present_damaged_frame();
-  rehearsal_.get_evidence().expect_takeover("a takeover by the verifying standby", surface,
-                                            kill_frame - 1,
+  rehearsal_.get_evidence().expect_takeover("a takeover by the verifying standby", standby_,
+                                            previous_epoch,
                                             rehearsal_.fetch_sink_status().show_frame.value());
   rehearsal_.get_cluster().start_node(primary_);
   expect_repaired(damaged_asset_);

@@ -141,18 +141,12 @@ void kill_primary_in_fade(Rehearsal& rehearsal) {
         .surfaces = rig.get_all_surfaces(),
         .duration_frames = fade_frames}}));
   rehearsal.sleep_for(kKillDelayInFade);
-  const auto before = rehearsal.wait_until_healthy();
-  const auto primary = before.surfaces.at(surface.value).on_air.value();
+  const auto before = rehearsal.wait_until_healthy().surfaces.at(surface.value);
+  const auto primary = before.on_air.value();
   print_event(rehearsal, "Fault: primary {} is killed in a fade", rig.get_node_name(primary));
   rehearsal.kill_player(primary);
-  // The report's list of takeovers is bounded, and a long show can exceed it.
-  rehearsal.get_evidence().expect_record(
-      "a takeover during the fade", {start, kDistantFuture},
-      [standby = rig.get_partner(primary), kill_frame = before.show_frame.value(),
-       fade_end = fade_start + fade_frames](const JudgedRecord& judged) {
-        return judged.player == standby && judged.verdict == Verdict::kPresented &&
-               judged.record.show_frame >= kill_frame && judged.record.show_frame <= fade_end;
-      });
+  rehearsal.get_evidence().expect_takeover("a takeover during the fade", rig.get_partner(primary),
+                                           before.epoch, fade_start + fade_frames);
 
   rehearsal.get_cluster().start_node(primary);
   const auto after = rehearsal.wait_until_healthy().surfaces.at(surface.value);

@@ -22,16 +22,22 @@ TEST(FaultEvidence, RequiresAMatchingRecordInTheInterval) {
   EXPECT_THAT(evidence.list_missing({}), IsEmpty());
 }
 
-TEST(FaultEvidence, RequiresATakeoverOfTheSurfaceInTheTickRange) {
+TEST(FaultEvidence, FindsATakeoverThatTheReportDoesNotList) {
   FaultEvidence evidence;
-  evidence.expect_takeover("takeover", SurfaceId(1), ShowFrame(10), ShowFrame(20));
-  VerificationReport report;
-  report.ticks.takeovers = {{.surface = SurfaceId(0), .tick = ShowFrame(15)},
-                            {.surface = SurfaceId(1), .tick = ShowFrame(10)},
-                            {.surface = SurfaceId(1), .tick = ShowFrame(21)}};
-  EXPECT_THAT(evidence.list_missing(report), ElementsAre("takeover"));
-  report.ticks.takeovers.push_back({.surface = SurfaceId(1), .tick = ShowFrame(20)});
-  EXPECT_THAT(evidence.list_missing(report), IsEmpty());
+  evidence.expect_takeover("takeover", NodeId(5), Epoch(2), ShowFrame(20));
+  const auto observe_record = [&](int player, int epoch, int frame, Verdict verdict) {
+    JudgedRecord judged{.player = NodeId(player), .verdict = verdict};
+    judged.record.epoch = Epoch(epoch);
+    judged.record.show_frame = ShowFrame(frame);
+    evidence.observe_tick(LocalTime(), {judged});
+  };
+  observe_record(4, 3, 15, Verdict::kPresented);
+  observe_record(5, 2, 10, Verdict::kPresented);
+  observe_record(5, 4, 15, Verdict::kStandby);
+  observe_record(5, 4, 21, Verdict::kPresented);
+  EXPECT_THAT(evidence.list_missing({}), ElementsAre("takeover"));
+  observe_record(5, 4, 20, Verdict::kPresented);
+  EXPECT_THAT(evidence.list_missing({}), IsEmpty());
 }
 
 TEST(RehearsalResult, FailsOnAViolationOrMissingEvidence) {
