@@ -66,7 +66,7 @@ struct Console::Exchange {
 Console::Console(const ClusterConfig& config, std::size_t index)
     : config_(config),
       names_(config.rig),
-      name_(fmt::format("console-{}", index)),
+      name_(get_console_name(index)),
       current_voter_(index % config.rig.voter_count) {
   for (const auto voter : config.rig.list_nodes(Role::kVoter)) {
     const auto& node = config.get_node(voter);

@@ -19,7 +19,6 @@ namespace asio = boost::asio;
 constexpr int kPageCount = 20;
 constexpr Duration kStatusEventInterval = 100ms;
 constexpr Duration kPollInterval = 2s;
-constexpr Duration kBurstInterval = 250ms;
 
 /// A page's connection to one node.
 class NodeLink {
@@ -96,13 +95,13 @@ std::int64_t run_pages(const ClusterConfig& config, NodeId leader, Duration dura
 
 RehearsalResult run_open_consoles(Rehearsal& rehearsal) {
   const NodeId leader = rehearsal.wait_until_healthy().leader.value();
-  const auto burst_count = rehearsal.get_options().burst_count.value_or(kDefaultControlBurstCount);
+  const auto burst_count = rehearsal.get_burst_count(kDefaultControlBurstCount);
   const Duration duration = static_cast<std::int64_t>(burst_count) * kBurstInterval;
   std::int64_t event_count = 0;
   PhaseComparison comparison(rehearsal, kDefaultControlBurstCount);
   comparison.run_between_controls([&] {
-    auto pages = std::async(std::launch::async, run_pages,
-                            std::cref(rehearsal.get_cluster().get_config()), leader, duration);
+    auto pages = std::async(std::launch::async, run_pages, std::cref(rehearsal.get_config()),
+                            leader, duration);
     comparison.wait_until("the consoles to close", duration + 1min,
                           [&] { return pages.wait_for(0s) == std::future_status::ready; });
     event_count = pages.get();

@@ -18,7 +18,6 @@ constexpr std::int64_t kCueCount = 2500;
 constexpr std::int64_t kBurstCount = 30;
 /// Every this many cues, one is a GO for the next of the sample show's cues.
 constexpr std::int64_t kGoPeriod = 4;
-constexpr std::int64_t kListCueCount = 40;
 constexpr Duration kMeanFaultInterval = 1min;
 constexpr std::array kFaults{stall_primary, kill_leader_in_burst, cut_off_minority,
                              kill_primary_in_fade, restart_empty_standby};
@@ -67,8 +66,7 @@ class FullShow {
 RehearsalResult FullShow::run_show() {
   MemoryTrend memory(rehearsal_.get_cluster());
   const SongPlan songs(rehearsal_.get_options());
-  const auto generator =
-      start_timecode_generator(rehearsal_.get_cluster().get_config(), songs, start_);
+  const auto generator = start_timecode_generator(rehearsal_.get_config(), songs, start_);
   const auto mean_length = duration_ / segment_count_;
   for (std::int64_t index = 0; index < segment_count_; ++index) {
     if (index > 0) inject_next_fault();
@@ -86,7 +84,7 @@ RehearsalResult FullShow::run_show() {
   const auto real_duration = read_monotonic_clock() - start_;
 
   std::int64_t cue_sequence = 0;
-  auto result = rehearsal_.finish_show([&](const ClosedTick& tick, const TickSummary& /*summary*/) {
+  auto result = rehearsal_.finish_show([&](const ClosedTick& tick) {
     const auto presented =
         std::ranges::find(tick.records, Verdict::kPresented, &JudgedRecord::verdict);
     if (presented != tick.records.end()) cue_sequence = presented->record.cue_sequence;
@@ -97,7 +95,7 @@ RehearsalResult FullShow::run_show() {
     result.missing_evidence.push_back(
         fmt::format("exactly {} timecode cues; {} ran", songs.count_cues(), timecode_cue_count));
   }
-  const auto media_bytes = rehearsal_.get_cluster().get_config().manifest.count_bytes();
+  const auto media_bytes = rehearsal_.get_config().manifest.count_bytes();
   result.add_figures({make_figure("duration_s", real_duration / 1s),
                       make_figure("faults", segment_count_),
                       make_figure("timecode_cues", timecode_cue_count),
@@ -114,7 +112,7 @@ RehearsalResult FullShow::run_show() {
 std::vector<Submission> FullShow::plan_segment(std::int64_t index, Duration length) {
   std::vector<Submission> submissions;
   for (; cue_count_ < kCueCount * (index + 1) / segment_count_; ++cue_count_) {
-    const auto cue_number = std::to_string((cue_count_ / kGoPeriod % kListCueCount) + 1);
+    const auto cue_number = get_sample_cue_number(cue_count_ / kGoPeriod);
     const auto cue =
         cue_count_ % kGoPeriod == 0 ? workload_.make_go(cue_number) : workload_.generate_cue();
     submissions.push_back({.offset = workload_.draw_duration(0s, length), .cues = {cue}});
@@ -162,7 +160,7 @@ void FullShow::sleep_until(LocalTime deadline) {
 void FullShow::start_recovery() {
   rehearsal_.sleep_until(recovery_time_);
   recovery_time_ = read_monotonic_clock();
-  const auto& config = rehearsal_.get_cluster().get_config();
+  const auto& config = rehearsal_.get_config();
   const auto standby = verifying_standby_.emplace(rehearsal_.draw_standby());
   rehearsal_.get_progress().print_event(fmt::format(
       "Fault: standby {} restarts empty and verifies its media", config.get_node(standby).name));
@@ -189,7 +187,7 @@ void FullShow::wait_for_recovery() {
 }
 
 void FullShow::add_verifier_figures(RehearsalResult& result) const {
-  const auto& config = rehearsal_.get_cluster().get_config();
+  const auto& config = rehearsal_.get_config();
   rehearsal_.get_progress().print_event("Measuring `cuelock verify`");
   const auto usage = measure_command(config.directory, {"verify", config.directory});
   if (!usage.succeeded) result.missing_evidence.emplace_back("exit status 0 of `cuelock verify`");

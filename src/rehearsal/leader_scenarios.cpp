@@ -65,7 +65,7 @@ RehearsalResult run_leader_trials(Rehearsal& rehearsal, LeaderFault fault) {
   std::vector<Duration> stream_gaps;
   std::vector<Duration> burst_gaps;
   std::vector<LocalTime> burst_times;
-  while (burst_times.size() < rehearsal.get_options().burst_count.value_or(10)) {
+  while (burst_times.size() < rehearsal.get_burst_count(10)) {
     auto interval = run_trial(rehearsal, fault, stream, workload.draw_duration(200ms, 400ms));
     stream_gaps.push_back(find_longest_gap(rehearsal.wait_for_replies(), interval));
     interval =

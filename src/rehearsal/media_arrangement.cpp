@@ -7,6 +7,7 @@
 
 #include "config/cluster_file.h"
 #include "config/manifest_file.h"
+#include "rehearsal/errors.h"
 #include "system/clock.h"
 #include "system/files.h"
 #include "system/system_call.h"
@@ -45,6 +46,11 @@ void select_verifying_player(ClusterConfig config, std::optional<NodeId> player,
     config.nodes[id.value].verify_media = id == player;
   }
   write_cluster_file(config);
+}
+
+void append_to_cluster_file(const ClusterConfig& config, const std::string& text) {
+  const auto path = config.directory / kClusterFileName;
+  write_file(path, unwrap_result(read_file(path)) + text);
 }
 
 void write_sparse_media(const ClusterConfig& config, std::uint64_t total_bytes) {

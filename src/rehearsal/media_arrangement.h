@@ -11,6 +11,9 @@ namespace cuelock {
 void select_verifying_player(ClusterConfig config, std::optional<NodeId> player,
                              std::int64_t verify_rate = kDefaultVerifyRate);
 
+/// For the tables that write_cluster_file omits.
+void append_to_cluster_file(const ClusterConfig& config, const std::string& text);
+
 /// Replaces the media of a new cluster with sparse files of zeros, and writes their manifest.
 void write_sparse_media(const ClusterConfig& config, std::uint64_t total_bytes);
 

@@ -21,7 +21,7 @@ class MediaRecovery {
  public:
   explicit MediaRecovery(Rehearsal& rehearsal)
       : rehearsal_(rehearsal),
-        config_(rehearsal.get_cluster().get_config()),
+        config_(rehearsal.get_config()),
         total_bytes_(static_cast<std::int64_t>(config_.manifest.count_bytes())),
         pass_timeout_(kMinPassTimeout + (total_bytes_ / kMinPassRate * 1s)),
         standby_(rehearsal.draw_standby()),
@@ -200,7 +200,7 @@ RehearsalResult run_media_refill(Rehearsal& rehearsal) {
 }
 
 RehearsalResult run_large_manifest(Rehearsal& rehearsal) {
-  const auto& config = rehearsal.get_cluster().get_config();
+  const auto& config = rehearsal.get_config();
   const auto standby = rehearsal.draw_standby();
   select_verifying_player(config, standby);
   PhaseComparison comparison(rehearsal, kManifestBurstCount);

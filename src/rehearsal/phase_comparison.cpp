@@ -8,10 +8,9 @@
 namespace cuelock {
 namespace {
 
-constexpr Duration kBurstInterval = 250ms;
 /// The time from the end of a batch to the first burst of the next.
 constexpr Duration kBatchPreparationTime = 20ms;
-constexpr Duration kPollInterval = 10ms;
+constexpr Duration kConditionPollInterval = 10ms;
 /// A player that starts at most this long before a burst catches up during it.
 constexpr Duration kMaxStartAdvance = 20ms;
 constexpr Duration kStandbyTimeout = 30s;
@@ -32,22 +31,21 @@ bool contains_time(std::span<const TimeInterval> batches, LocalTime time) {
 PhaseStatistics compute_phase_statistics(std::span<const TimeInterval> batches,
                                          std::size_t compared_count,
                                          std::span<const ClientAttempt> attempts,
-                                         const TickSummaries& ticks,
-                                         const VerificationReport& report, const Rig& rig) {
+                                         const Rehearsal& rehearsal,
+                                         const VerificationReport& report) {
+  const TickSummaries& ticks = rehearsal.get_ticks();
   std::vector<TimeInterval> compared_batches(compared_count);
   for (std::size_t index = 0; index < compared_count; ++index) {
     compared_batches[index] = batches[index * batches.size() / compared_count];
   }
-  std::vector<ClientAttempt> compared_attempts;
-  PhaseStatistics statistics;
-  for (const auto& attempt : attempts) {
-    if (!contains_time(compared_batches, attempt.intended_at)) continue;
-    compared_attempts.push_back(attempt);
+  const auto is_compared = [&](const ClientAttempt& attempt) {
+    return contains_time(compared_batches, attempt.intended_at);
+  };
+  PhaseStatistics statistics{rehearsal.compute_statistics(is_compared).acknowledgement_latency};
+  statistics.deferral_count = std::ranges::count_if(attempts, [&](const ClientAttempt& attempt) {
     const auto frame = get_acknowledged_frame(attempt);
-    if (frame && *frame > attempt.reply.value().requested_frame) ++statistics.deferral_count;
-  }
-  statistics.latency =
-      compute_cue_statistics(compared_attempts, {}, ticks, rig).acknowledgement_latency;
+    return frame && *frame > attempt.reply.value().requested_frame && is_compared(attempt);
+  });
   statistics.defect_count = std::ranges::count_if(ticks, [&](const auto& entry) {
     return entry.second.defective && contains_time(batches, entry.second.nominal_start);
   });
@@ -61,8 +59,7 @@ PhaseStatistics compute_phase_statistics(std::span<const TimeInterval> batches,
 
 PhaseComparison::PhaseComparison(Rehearsal& rehearsal, std::size_t default_burst_count)
     : rehearsal_(rehearsal),
-      control_batch_count_((rehearsal.get_options().burst_count.value_or(default_burst_count) +
-                            kBatchBurstCount - 1) /
+      control_batch_count_((rehearsal.get_burst_count(default_burst_count) + kBatchBurstCount - 1) /
                            kBatchBurstCount) {}
 
 void PhaseComparison::run_alternating(const PhaseScript& treatment) {
@@ -131,7 +128,7 @@ LocalTime PhaseComparison::wait_until(std::string_view description, Duration tim
       throw std::runtime_error(
           fmt::format("timeout after {} s of waiting for {}", timeout / 1s, description));
     }
-    sleep_until(read_monotonic_clock() + kPollInterval);
+    sleep_until(read_monotonic_clock() + kConditionPollInterval);
   }
   return read_monotonic_clock();
 }
@@ -146,7 +143,7 @@ LocalTime PhaseComparison::restart_players(const std::vector<NodeId>& players,
   for (const auto player : players) rehearsal_.clear_data_directory(player);
   if (before_start) before_start();
 
-  const Duration advance(rehearsal_.get_workload().draw_integer(0, kMaxStartAdvance.count()));
+  const auto advance = rehearsal_.get_workload().draw_duration(0s, kMaxStartAdvance);
   const auto burst_time = std::ranges::lower_bound(burst_times_, read_monotonic_clock() + advance);
   sleep_until(burst_time != burst_times_.end() ? *burst_time - advance : get_batch_end() + 1ns);
   const auto first_start = read_monotonic_clock();
@@ -167,8 +164,8 @@ void PhaseComparison::wait_for_standbys() {
   });
 }
 
-void PhaseComparison::observe_tick(const ClosedTick& tick, const TickSummary& summary) {
-  ticks_[tick.tick] = summary;
+void PhaseComparison::observe_tick(const ClosedTick& tick) {
+  const TickSummary& summary = rehearsal_.get_ticks().at(tick.tick);
   std::erase_if(starts_without_record_, [&](const auto& start) {
     const auto delay = summary.nominal_start + tick.lateness - start.second;
     const bool has_record =
@@ -190,10 +187,10 @@ RehearsalResult PhaseComparison::finish_show(const std::vector<Figure>& figures)
         fmt::format("a good record from the restarted {}", rig.get_node_name(player)));
   }
   const auto compared_count = std::min(control_batches_.size(), treatment_batches_.size());
-  const auto control = compute_phase_statistics(control_batches_, compared_count, attempts, ticks_,
-                                                result.report, rig);
+  const auto control = compute_phase_statistics(control_batches_, compared_count, attempts,
+                                                rehearsal_, result.report);
   const auto treatment = compute_phase_statistics(treatment_batches_, compared_count, attempts,
-                                                  ticks_, result.report, rig);
+                                                  rehearsal_, result.report);
   if (control.latency.p99 == 0s || treatment.latency.p99 == 0s) {
     result.missing_evidence.emplace_back("an acknowledgement in both control and treatment");
     return result;
@@ -201,28 +198,28 @@ RehearsalResult PhaseComparison::finish_show(const std::vector<Figure>& figures)
   const auto count_bursts = [](std::size_t batch_count) {
     return static_cast<std::int64_t>(batch_count * kBatchBurstCount);
   };
-  auto& output = result.scenario_figures;
-  output = {make_figure("compared_bursts", count_bursts(compared_count)),
-            make_figure("treatment_bursts", count_bursts(treatment_batches_.size())),
-            make_figure("control_p50_ms", control.latency.p50),
-            make_figure("treatment_p50_ms", treatment.latency.p50),
-            make_figure("control_p99_ms", control.latency.p99),
-            make_figure("treatment_p99_ms", treatment.latency.p99),
-            make_decimal_figure("p99_ratio", 1.0 * treatment.latency.p99 / control.latency.p99, 2),
-            make_figure("control_deferrals", control.deferral_count),
-            make_figure("treatment_deferrals", treatment.deferral_count),
-            make_figure("control_takeovers", control.takeover_count),
-            make_figure("treatment_takeovers", treatment.takeover_count),
-            make_figure("control_defects", control.defect_count),
-            make_figure("treatment_defects", treatment.defect_count),
-            make_figure("deferrals", result.report.cues.deferred_count)};
+  result.scenario_figures = {
+      make_figure("compared_bursts", count_bursts(compared_count)),
+      make_figure("treatment_bursts", count_bursts(treatment_batches_.size())),
+      make_figure("control_p50_ms", control.latency.p50),
+      make_figure("treatment_p50_ms", treatment.latency.p50),
+      make_figure("control_p99_ms", control.latency.p99),
+      make_figure("treatment_p99_ms", treatment.latency.p99),
+      make_decimal_figure("p99_ratio", 1.0 * treatment.latency.p99 / control.latency.p99, 2),
+      make_figure("control_deferrals", control.deferral_count),
+      make_figure("treatment_deferrals", treatment.deferral_count),
+      make_figure("control_takeovers", control.takeover_count),
+      make_figure("treatment_takeovers", treatment.takeover_count),
+      make_figure("control_defects", control.defect_count),
+      make_figure("treatment_defects", treatment.defect_count),
+      make_figure("deferrals", result.report.cues.deferred_count)};
   if (!first_record_delays_.empty()) {
     const auto delay = compute_percentiles(first_record_delays_);
-    output.insert(output.end(), {make_figure("restarts", std::ssize(first_record_delays_)),
-                                 make_figure("first_record_p50_ms", delay.p50),
-                                 make_figure("first_record_max_ms", delay.max)});
+    result.add_figures({make_figure("restarts", std::ssize(first_record_delays_)),
+                        make_figure("first_record_p50_ms", delay.p50),
+                        make_figure("first_record_max_ms", delay.max)});
   }
-  output.insert(output.end(), figures.begin(), figures.end());
+  result.add_figures(figures);
   return result;
 }
 

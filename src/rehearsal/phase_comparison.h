@@ -49,7 +49,7 @@ class PhaseComparison {
   void extend_control(std::size_t batch_count);
   void start_batch();
   void sleep_until(LocalTime deadline);
-  void observe_tick(const ClosedTick& tick, const TickSummary& summary);
+  void observe_tick(const ClosedTick& tick);
 
   Rehearsal& rehearsal_;
   const std::size_t control_batch_count_;
@@ -61,7 +61,6 @@ class PhaseComparison {
 
   std::vector<std::pair<NodeId, LocalTime>> starts_without_record_;
   std::vector<Duration> first_record_delays_;
-  TickSummaries ticks_;
 };
 
 }  // namespace cuelock

@@ -1,19 +1,16 @@
 #include <future>
 #include <thread>
 
-#include "rehearsal/errors.h"
 #include "rehearsal/go_clients.h"
+#include "rehearsal/media_arrangement.h"
 #include "rehearsal/scenario_scripts.h"
 #include "runtime/scheduling.h"
 #include "system/clock.h"
-#include "system/files.h"
-#include "verify/recording.h"
 
 namespace cuelock {
 namespace {
 
 constexpr std::size_t kDefaultRoundCount = 200;
-constexpr std::size_t kSampleCueCount = 40;
 constexpr Duration kFaderInterval = Duration(1s) / 44;
 
 struct SentGo {
@@ -29,8 +26,7 @@ using Phase = std::map<std::string, std::vector<SentGo>>;
 /// the frame. Every protocol therefore meets the same phases of the tick.
 Phase run_phase(Rehearsal& rehearsal, const std::vector<GoClient>& clients,
                 const std::function<void(float)>& move_faders) {
-  const auto round_count =
-      static_cast<std::int64_t>(rehearsal.get_options().burst_count.value_or(kDefaultRoundCount));
+  const auto round_count = static_cast<std::int64_t>(rehearsal.get_burst_count(kDefaultRoundCount));
   const auto period = rehearsal.get_rig().frame_rate.get_period();
   const auto round_interval = (period * std::ssize(clients)) + (period / round_count);
   const auto start = read_monotonic_clock() + 20ms;
@@ -54,7 +50,7 @@ Phase run_phase(Rehearsal& rehearsal, const std::vector<GoClient>& clients,
   for (int index = 0; const auto& client : clients) {
     start_sender(start + (period * index++), round_interval,
                  [&client, &gos = phase[client.protocol]](LocalTime time) {
-                   const auto cue_number = std::to_string((gos.size() % kSampleCueCount) + 1);
+                   const auto cue_number = get_sample_cue_number(gos.size());
                    client.send_go(cue_number);
                    gos.push_back({cue_number, time, read_monotonic_clock() - time});
                  });
@@ -67,17 +63,6 @@ Phase run_phase(Rehearsal& rehearsal, const std::vector<GoClient>& clients,
   rehearsal.sleep_until(end);
   for (auto& result : results) result.get();
   return phase;
-}
-
-/// MSC has no replies, so the frames of all protocols are taken from the log.
-std::map<std::string, std::deque<verify::LoggedRequest>> read_requests_by_console(
-    const ClusterConfig& config) {
-  std::map<std::string, std::deque<verify::LoggedRequest>> requests;
-  unwrap_result(
-      verify_recording(config, {.observe_request = [&](const verify::LoggedRequest& logged) {
-                         requests[logged.stamped.request.console].push_back(logged);
-                       }}));
-  return requests;
 }
 
 /// Removes the requests of `gos` from the front of `logged`. Returns a time per acknowledged GO.
@@ -101,11 +86,10 @@ std::vector<Duration> measure_cue_to_screen(const std::vector<SentGo>& gos,
 }  // namespace
 
 RehearsalResult run_go_protocols(Rehearsal& rehearsal) {
-  const auto& config = rehearsal.get_cluster().get_config();
+  const auto& config = rehearsal.get_config();
   const auto leader = rehearsal.wait_until_healthy().leader.value();
   const auto& voter = config.get_node(NodeId((leader.value + 1) % config.rig.voter_count));
-  const auto cluster_path = config.directory / "cluster.toml";
-  write_file(cluster_path, unwrap_result(read_file(cluster_path)) + format_control_table(voter));
+  append_to_cluster_file(config, format_control_table(voter));
   rehearsal.get_cluster().restart_node(voter.id);
   rehearsal.sleep_for(1s);
   rehearsal.wait_until_healthy();
@@ -117,11 +101,12 @@ RehearsalResult run_go_protocols(Rehearsal& rehearsal) {
       std::pair("faders_", run_phase(rehearsal, clients, connect_faders(voter)))};
   rehearsal.sleep_for((config.rig.lead_frames + kDefaultMaxDelayFrames) *
                       config.rig.frame_rate.get_period());
-  TickSummaries ticks;
-  auto result = rehearsal.finish_show(
-      [&](const ClosedTick& tick, const TickSummary& summary) { ticks[tick.tick] = summary; });
+  // MSC has no replies, so the frames of all protocols are taken from the log.
+  std::map<std::string, std::deque<verify::LoggedRequest>> logged;
+  auto result = rehearsal.finish_show({}, [&](const verify::LoggedRequest& request) {
+    logged[request.stamped.request.console].push_back(request);
+  });
 
-  auto logged = read_requests_by_console(config);
   const auto count_frames = [&](Duration time) {
     return std::chrono::duration<double>(time) / config.rig.frame_rate.get_period();
   };
@@ -129,7 +114,7 @@ RehearsalResult run_go_protocols(Rehearsal& rehearsal) {
   for (const auto& [prefix, phase] : phases) {
     for (const auto& client : clients) {
       const auto& gos = phase.at(client.protocol);
-      const auto times = measure_cue_to_screen(gos, logged[client.console], ticks);
+      const auto times = measure_cue_to_screen(gos, logged[client.console], rehearsal.get_ticks());
       const auto [median_time, p99_time, max_time] = compute_percentiles(times);
       result.cues.cue_count += std::ssize(gos);
       result.cues.acknowledged_count += std::ssize(times);

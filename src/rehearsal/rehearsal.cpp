@@ -10,6 +10,7 @@
 #include "system/temporary_directory.h"
 #include "verify/evidence_files.h"
 #include "verify/recording.h"
+#include "verify/stall_index.h"
 
 namespace cuelock {
 namespace {
@@ -81,9 +82,9 @@ Rehearsal::Rehearsal(ClusterConfig config, RehearsalOptions options,
       progress_(progress),
       clock_offsets_(draw_clock_offsets(config.rig, options_)),
       cluster_(std::move(config), {.clock_offsets = clock_offsets_}),
-      client_(cluster_.get_config()),
+      client_(get_config()),
       workload_(get_rig(), options_.seed),
-      load_generator_(cluster_.get_config(), options_.console_count) {}
+      load_generator_(get_config(), options_.console_count) {}
 
 Rehearsal::~Rehearsal() {
   cluster_.stop_all_nodes();
@@ -100,7 +101,8 @@ void Rehearsal::start_show() {
   leader_cpu_ = sink_cpu_ = {};
 }
 
-RehearsalResult Rehearsal::finish_show(const TickObserver& tick_observer) {
+RehearsalResult Rehearsal::finish_show(const TickObserver& tick_observer,
+                                       const RequestObserver& request_observer) {
   ShowFrame last_cue_frame;
   for (const auto& attempt : wait_for_replies()) {
     last_cue_frame =
@@ -122,29 +124,29 @@ RehearsalResult Rehearsal::finish_show(const TickObserver& tick_observer) {
     auto& summary = ticks_[tick.tick] = summarize_tick(tick, get_rig());
     summary.nominal_start -= sink_offset;
     evidence_.observe_tick(tick.presented_at - sink_offset, tick.records);
-    if (tick_observer) tick_observer(tick, summary);
+    if (tick_observer) tick_observer(tick);
   };
-  const auto report =
-      unwrap_result(verify_recording(cluster_.get_config(), {.observe_tick = observe_tick}));
-  const auto term_starts =
-      status.term == initial_status_.term
-          ? std::vector<LogIndex>()
-          : read_term_starts(cluster_.get_config(), initial_status_.release_index);
-  return {.report = report,
-          .strict = options_.strict,
-          .missing_evidence = evidence_.list_missing(report),
-          .cues = compute_cue_statistics(history_.attempts, excluded_ids_, ticks_, get_rig()),
-          .election_count = status.term - initial_status_.term,
-          .spurious_election_costs = list_spurious_election_costs(
-              term_starts, faults_, history_.attempts, ticks_, get_rig()),
-          .duration = (status.show_frame.value() - initial_status_.show_frame.value()) *
-                      get_rig().frame_rate.get_period(),
-          .stall_duration = measure_union(stalls_),
-          .real_time_priority = stall_probe_.has_real_time_priority(),
-          .player_peak_rss_kb = player_peak_rss_kb,
-          .player_cpu_share = read_player_cpu_share(cluster_),
-          .leader_cpu_share = leader_cpu_.get_cpu_share(),
-          .sink_cpu_share = sink_cpu_.get_cpu_share()};
+  const auto report = unwrap_result(verify_recording(
+      get_config(), {.observe_tick = observe_tick, .observe_request = request_observer}));
+  const auto term_starts = status.term == initial_status_.term
+                               ? std::vector<LogIndex>()
+                               : read_term_starts(get_config(), initial_status_.release_index);
+  return {
+      .report = report,
+      .strict = options_.strict,
+      .missing_evidence = evidence_.list_missing(report),
+      .cues = compute_cue_statistics(history_.attempts, excluded_ids_, ticks_, get_rig()),
+      .election_count = status.term - initial_status_.term,
+      .spurious_election_costs =
+          list_spurious_election_costs(term_starts, faults_, history_.attempts, ticks_, get_rig()),
+      .duration = (status.show_frame.value() - initial_status_.show_frame.value()) *
+                  get_rig().frame_rate.get_period(),
+      .stall_duration = verify::StallIndex(stalls_).measure_overlap({kDistantPast, kDistantFuture}),
+      .real_time_priority = stall_probe_.has_real_time_priority(),
+      .player_peak_rss_kb = player_peak_rss_kb,
+      .player_cpu_share = read_player_cpu_share(cluster_),
+      .leader_cpu_share = leader_cpu_.get_cpu_share(),
+      .sink_cpu_share = sink_cpu_.get_cpu_share()};
 }
 
 CueStatistics Rehearsal::compute_statistics(const AttemptPredicate& predicate) const {
@@ -277,7 +279,7 @@ void Rehearsal::kill_player(NodeId player) {
 }
 
 void Rehearsal::clear_data_directory(NodeId node) const {
-  const auto& data_directory = cluster_.get_config().get_node(node).data_directory;
+  const auto& data_directory = get_config().get_node(node).data_directory;
   for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
     std::filesystem::remove_all(entry);
   }
@@ -339,7 +341,7 @@ void Rehearsal::shift_evidence_times(Duration offset) {
 /// The files hold readings of the sink's clock. A history can be too large to convert in a copy.
 void Rehearsal::write_evidence_files() {
   const auto sink_offset = clock_offsets_.at(get_rig().get_sink().value);
-  const auto& directory = cluster_.get_config().directory;
+  const auto& directory = get_config().directory;
   shift_evidence_times(sink_offset);
   write_history_file(directory / kHistoryFileName, history_, get_rig());
   write_stalls_file(directory / kStallsFileName, stalls_);

@@ -15,6 +15,7 @@
 #include "rehearsal/resource_usage.h"
 #include "runtime/stall_probe.h"
 #include "system/notifier.h"
+#include "verify/verifier.h"
 
 namespace cuelock {
 
@@ -63,7 +64,7 @@ struct RehearsalOptions {
 /// or if a node has exited by itself.
 class Rehearsal {
  public:
-  using TickObserver = std::function<void(const ClosedTick&, const TickSummary&)>;
+  using TickObserver = std::function<void(const ClosedTick&)>;
   using AttemptPredicate = std::function<bool(const ClientAttempt&)>;
 
   Rehearsal(ClusterConfig config, RehearsalOptions options, const TerminationSignal& termination,
@@ -74,7 +75,10 @@ class Rehearsal {
   /// Starts the nodes, opens the consoles' connections and sends unmeasured warm-up cues.
   void start_show();
   /// Waits for every reply, stops the nodes, writes the history and verifies the recording.
-  [[nodiscard]] RehearsalResult finish_show(const TickObserver& tick_observer = {});
+  [[nodiscard]] RehearsalResult finish_show(const TickObserver& tick_observer = {},
+                                            const RequestObserver& request_observer = {});
+  /// The ticks that `finish_show` has read, including the one that it is passing to its observer.
+  [[nodiscard]] const TickSummaries& get_ticks() const { return ticks_; }
   /// Both require `finish_show`.
   [[nodiscard]] CueStatistics compute_statistics(const AttemptPredicate& predicate) const;
   [[nodiscard]] std::vector<std::string> list_defects() const {
@@ -129,7 +133,11 @@ class Rehearsal {
   void record_cut_off(const CutOff& cut_off) { history_.cut_offs.push_back(cut_off); }
 
   [[nodiscard]] const RehearsalOptions& get_options() const { return options_; }
-  [[nodiscard]] const Rig& get_rig() const { return cluster_.get_config().rig; }
+  [[nodiscard]] std::size_t get_burst_count(std::size_t default_count) const {
+    return options_.burst_count.value_or(default_count);
+  }
+  [[nodiscard]] const ClusterConfig& get_config() const { return cluster_.get_config(); }
+  [[nodiscard]] const Rig& get_rig() const { return get_config().rig; }
   [[nodiscard]] LocalCluster& get_cluster() { return cluster_; }
   [[nodiscard]] Workload& get_workload() { return workload_; }
   [[nodiscard]] FaultEvidence& get_evidence() { return evidence_; }

@@ -11,21 +11,16 @@
 namespace cuelock {
 namespace {
 
-constexpr Duration kBurstInterval = 250ms;
 constexpr std::uint64_t kGigabyte = 1000 * kMegabyte;
 
-std::size_t get_burst_count(const Rehearsal& rehearsal, std::size_t default_count) {
-  return rehearsal.get_options().burst_count.value_or(default_count);
-}
-
 RehearsalResult run_single_cue(Rehearsal& rehearsal) {
-  rehearsal.start_load({.burst_count = get_burst_count(rehearsal, 1000), .burst_interval = 10ms});
+  rehearsal.start_load({.burst_count = rehearsal.get_burst_count(1000), .burst_interval = 10ms});
   return rehearsal.finish_show();
 }
 
 template <bool kAsArray>
 RehearsalResult run_bursts(Rehearsal& rehearsal) {
-  rehearsal.start_load({.burst_count = get_burst_count(rehearsal, 100),
+  rehearsal.start_load({.burst_count = rehearsal.get_burst_count(100),
                         .burst_size = rehearsal.get_options().burst_size,
                         .burst_interval = kBurstInterval,
                         .as_array = kAsArray});
@@ -34,7 +29,7 @@ RehearsalResult run_bursts(Rehearsal& rehearsal) {
 
 RehearsalResult run_burst_spread(Rehearsal& rehearsal) {
   const auto burst_size = rehearsal.get_options().burst_size;
-  rehearsal.start_load({.burst_count = get_burst_count(rehearsal, 20),
+  rehearsal.start_load({.burst_count = rehearsal.get_burst_count(20),
                         .burst_size = burst_size,
                         .burst_interval = 1s,
                         .cue_interval = Duration(1s) / static_cast<std::int64_t>(burst_size)});
@@ -61,7 +56,7 @@ void run_primary_kill_trial(Rehearsal& rehearsal) {
 }
 
 RehearsalResult run_primary_kill(Rehearsal& rehearsal) {
-  for (auto remaining = get_burst_count(rehearsal, 20); remaining > 0; --remaining) {
+  for (auto remaining = rehearsal.get_burst_count(20); remaining > 0; --remaining) {
     run_primary_kill_trial(rehearsal);
   }
   auto result = rehearsal.finish_show();

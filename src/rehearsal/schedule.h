@@ -8,6 +8,8 @@
 
 namespace cuelock {
 
+inline constexpr Duration kBurstInterval = 250ms;
+
 [[nodiscard]] inline std::string get_console_name(std::size_t console_index) {
   return "console-" + std::to_string(console_index);
 }

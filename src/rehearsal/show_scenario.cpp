@@ -58,7 +58,7 @@ Duration go_to_last_cue(Rehearsal& rehearsal, std::size_t trial_index) {
 RehearsalResult run_show_load(Rehearsal& rehearsal) {
   const RehearsalOptions& options = rehearsal.get_options();
   const auto cue_count = static_cast<std::int64_t>(options.show_cue_count);
-  const auto& directory = rehearsal.get_cluster().get_config().directory;
+  const auto& directory = rehearsal.get_config().directory;
   const std::string sheet_path = directory / "cues.csv";
   const std::string show_path = directory / "imported.toml";
   const Duration cue_interval = Duration(1s) / options.cue_rate.value();
@@ -69,7 +69,7 @@ RehearsalResult run_show_load(Rehearsal& rehearsal) {
   Duration total_time{};
   Duration goto_time{};
   std::int64_t peak_rss_kb = 0;
-  for (std::size_t index = 0; index < options.burst_count.value_or(kDefaultTrialCount); ++index) {
+  for (std::size_t index = 0; index < rehearsal.get_burst_count(kDefaultTrialCount); ++index) {
     write_file(sheet_path, make_cue_sheet(rehearsal, options.show_cue_count));
     rehearsal.sleep_until(
         rehearsal.start_load({.burst_count = stream_cue_count, .burst_interval = cue_interval})

@@ -236,7 +236,7 @@ void cut_off_minority(Rehearsal& rehearsal) {
   const auto minority = select_minority(rehearsal.get_rig(), leader);
   print_event(rehearsal, "Fault: {} voters, including leader {}, are cut off for {} s in a burst",
               minority.count(), rehearsal.get_rig().get_node_name(leader), kCutOffDuration / 1s);
-  NetworkCut cut(rehearsal.get_cluster().get_config(), minority);
+  NetworkCut cut(rehearsal.get_config(), minority);
   rehearsal.sleep_until(start_burst(rehearsal, 1s).start + kCutOffDelayInBurst);
   cut.start_cut();
   TimeInterval interval{.start = read_monotonic_clock()};

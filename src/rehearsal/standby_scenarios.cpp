@@ -61,7 +61,7 @@ RehearsalResult run_standby_restart_all(Rehearsal& rehearsal) {
 RehearsalResult run_heartbeat_flood(Rehearsal& rehearsal) {
   const auto player = rehearsal.draw_standby();
   rehearsal.kill_player(player);
-  auto sender = std::make_unique<HeartbeatSender>(rehearsal.get_cluster().get_config(), player);
+  auto sender = std::make_unique<HeartbeatSender>(rehearsal.get_config(), player);
   Duration flood_duration{};
   PhaseComparison comparison(rehearsal, kDefaultControlBurstCount);
   comparison.run_alternating([&] {

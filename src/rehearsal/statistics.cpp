@@ -125,16 +125,4 @@ Duration find_longest_gap(std::span<const ClientAttempt> attempts, TimeInterval 
   return longest_gap;
 }
 
-Duration measure_union(std::vector<TimeInterval> intervals) {
-  std::ranges::sort(intervals, {}, &TimeInterval::start);
-  Duration length{};
-  LocalTime covered_until = kDistantPast;
-  for (const auto& [start, end] : intervals) {
-    if (end <= covered_until) continue;
-    length += end - std::max(start, covered_until);
-    covered_until = end;
-  }
-  return length;
-}
-
 }  // namespace cuelock

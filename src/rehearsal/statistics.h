@@ -70,7 +70,4 @@ struct CueStatistics {
 [[nodiscard]] Duration find_longest_gap(std::span<const ClientAttempt> attempts,
                                         TimeInterval interval);
 
-/// The length of the union of `intervals`.
-[[nodiscard]] Duration measure_union(std::vector<TimeInterval> intervals);
-
 }  // namespace cuelock

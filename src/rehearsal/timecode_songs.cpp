@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "rehearsal/errors.h"
+#include "rehearsal/media_arrangement.h"
 #include "runtime/scheduling.h"
 #include "showfile/show_file.h"
 #include "storage/log_format.h"
@@ -83,14 +84,13 @@ void install_songs(const ClusterConfig& config, const RehearsalOptions& options)
 }
 
 void append_timecode_readers(const ClusterConfig& config) {
-  const auto path = config.directory / kClusterFileName;
-  auto text = unwrap_result(read_file(path));
+  std::string text;
   for (const auto voter : config.rig.list_nodes(Role::kVoter)) {
     text +=
         fmt::format("\n[[control.timecode]]\nsource = {:?}\nvoter = {:?}\nprotocol = \"artnet\"\n",
                     std::string_view(kSourceName), config.get_node(voter).name);
   }
-  write_file(path, text);
+  append_to_cluster_file(config, text);
 }
 
 std::jthread start_timecode_generator(const ClusterConfig& config, const SongPlan& plan,

@@ -9,6 +9,12 @@
 
 namespace cuelock {
 
+/// The number of cue `index` of the sample show, whose list is repeated without end.
+[[nodiscard]] inline std::string get_sample_cue_number(std::size_t index) {
+  constexpr std::size_t kSampleCueCount = 40;
+  return std::to_string((index % kSampleCueCount) + 1);
+}
+
 /// Draws indexes below `count`. The index of rank r has a probability proportional to 1/r, and the
 /// ranks are a random permutation, so that each seed loads different indexes.
 class ZipfSampler {

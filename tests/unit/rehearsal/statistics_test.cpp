@@ -23,12 +23,6 @@ TEST(Percentiles, UseTheNearestRank) {
   EXPECT_EQ(compute_percentiles({}).max, 0ms);
 }
 
-TEST(IntervalUnion, CountsOverlapsOnce) {
-  EXPECT_EQ(measure_union({make_interval(20ms, 21ms), make_interval(0ms, 5ms),
-                           make_interval(1ms, 2ms), make_interval(4ms, 8ms)}),
-            9ms);
-}
-
 TEST(TickSummary, BlankOrLateTickIsDefective) {
   const auto rig = make_test_rig(2);
   ClosedTick tick{.presented_at = LocalTime(120ms), .lateness = 20ms, .records = {{}, {}}};
