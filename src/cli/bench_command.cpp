@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/rehearsal_options.h"
 #include "rehearsal/network_cut.h"
+#include "rehearsal/run_rehearsal.h"
 #include "rehearsal/scenarios.h"
 
 namespace cuelock {

@@ -6,6 +6,7 @@
 #include "cli/up_command.h"
 #include "rehearsal/demo.h"
 #include "rehearsal/errors.h"
+#include "rehearsal/run_rehearsal.h"
 #include "runtime/scheduling.h"
 #include "verify/evidence_files.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "rehearsal/rehearsal.h"
+#include "rehearsal/rehearsal_options.h"
 
 namespace cuelock {
 

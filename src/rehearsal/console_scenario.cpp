@@ -94,7 +94,7 @@ std::int64_t run_pages(const ClusterConfig& config, NodeId leader, Duration dura
 }  // namespace
 
 RehearsalResult run_open_consoles(Rehearsal& rehearsal) {
-  const NodeId leader = rehearsal.wait_until_healthy().leader.value();
+  const NodeId leader = rehearsal.get_cluster().wait_until_healthy().leader.value();
   const auto burst_count = rehearsal.get_burst_count(kDefaultControlBurstCount);
   const Duration duration = static_cast<std::int64_t>(burst_count) * kBurstInterval;
   std::int64_t event_count = 0;

@@ -49,6 +49,7 @@ class FullShow {
   void add_verifier_figures(RehearsalResult& result) const;
 
   Rehearsal& rehearsal_;
+  SupervisedCluster& cluster_ = rehearsal_.get_cluster();
   Workload& workload_;
   const Duration duration_;
   const std::int64_t segment_count_;
@@ -64,7 +65,7 @@ class FullShow {
 };
 
 RehearsalResult FullShow::run_show() {
-  MemoryTrend memory(rehearsal_.get_cluster());
+  MemoryTrend memory(cluster_);
   const SongPlan songs(rehearsal_.get_options());
   const auto generator = start_timecode_generator(rehearsal_.get_config(), songs, start_);
   const auto mean_length = duration_ / segment_count_;
@@ -148,17 +149,17 @@ void FullShow::inject_next_fault() {
 void FullShow::sleep_until(LocalTime deadline) {
   if (!verifying_standby_ && recovery_time_ <= deadline) start_recovery();
   while (verifying_standby_ && !pass_duration_ && read_monotonic_clock() < deadline) {
-    rehearsal_.sleep_until(std::min(deadline, read_monotonic_clock() + kMediaPollInterval));
-    const auto status = rehearsal_.fetch_media_status(*verifying_standby_);
+    cluster_.sleep_until(std::min(deadline, read_monotonic_clock() + kMediaPollInterval));
+    const auto status = cluster_.fetch_media_status(*verifying_standby_);
     if (status.total_bytes == 0 || status.verified_bytes < status.total_bytes) continue;
     pass_duration_ = read_monotonic_clock() - recovery_time_;
     rehearsal_.get_progress().print_event("       The standby has verified its media");
   }
-  rehearsal_.sleep_until(deadline);
+  cluster_.sleep_until(deadline);
 }
 
 void FullShow::start_recovery() {
-  rehearsal_.sleep_until(recovery_time_);
+  cluster_.sleep_until(recovery_time_);
   recovery_time_ = read_monotonic_clock();
   const auto& config = rehearsal_.get_config();
   const auto standby = verifying_standby_.emplace(rehearsal_.draw_standby());
@@ -168,10 +169,10 @@ void FullShow::start_recovery() {
   rehearsal_.exempt_from_faults(config.rig.get_surface(standby));
   select_verifying_player(config, standby);
   append_timecode_readers(config);
-  rehearsal_.kill_player(standby);
-  rehearsal_.clear_data_directory(standby);
-  rehearsal_.get_cluster().start_node(standby);
-  rehearsal_.wait_until_healthy();
+  cluster_.kill_player(standby);
+  cluster_.clear_data_directory(standby);
+  cluster_.start_node(standby);
+  cluster_.wait_until_healthy();
   rehearsal_.record_fault(
       {"the restart of the verifying standby", {recovery_time_, read_monotonic_clock()}});
 }

@@ -21,7 +21,7 @@ void inject_fault(Rehearsal& rehearsal, LeaderFault fault, NodeId leader, LocalT
   if (fault == LeaderFault::kIsolation) {
     cut.emplace(cluster.get_config(), VoterSet().set(leader.value));
   }
-  rehearsal.sleep_until(time);
+  cluster.sleep_until(time);
   if (cut) cut->start_cut();
   if (fault == LeaderFault::kPause) cluster.signal_node(leader, SIGSTOP);
   if (fault == LeaderFault::kKill) cluster.kill_node(leader);
@@ -37,7 +37,8 @@ void end_fault(LocalCluster& cluster, LeaderFault fault, NodeId leader) {
 /// Returns the interval of the intended send times.
 TimeInterval run_trial(Rehearsal& rehearsal, LeaderFault fault, const LoadPattern& pattern,
                        Duration fault_delay) {
-  const auto before = rehearsal.wait_until_healthy();
+  auto& cluster = rehearsal.get_cluster();
+  const auto before = cluster.wait_until_healthy();
   const auto leader = before.leader.value();
   auto voters = rehearsal.get_rig().list_nodes(Role::kVoter);
   // Only a kill closes connections. Otherwise a console on the leader would measure its own
@@ -48,9 +49,9 @@ TimeInterval run_trial(Rehearsal& rehearsal, LeaderFault fault, const LoadPatter
   const auto interval = rehearsal.start_load(pattern);
   const auto fault_time = interval.start + fault_delay;
   inject_fault(rehearsal, fault, leader, fault_time);
-  rehearsal.sleep_until(fault_time + kMinFaultDuration);
+  cluster.sleep_until(fault_time + kMinFaultDuration);
   rehearsal.wait_for_replies();
-  end_fault(rehearsal.get_cluster(), fault, leader);
+  end_fault(cluster, fault, leader);
   rehearsal.expect_election(before.term);
   rehearsal.record_fault({"a leader fault", {fault_time, read_monotonic_clock()}, true});
   return interval;

@@ -57,6 +57,7 @@ class MediaRecovery {
   }
 
   Rehearsal& rehearsal_;
+  SupervisedCluster& cluster_ = rehearsal_.get_cluster();
   const ClusterConfig& config_;
   const std::int64_t total_bytes_;
   const Duration pass_timeout_;
@@ -97,20 +98,20 @@ void MediaRecovery::kill_primary_during_pass() {
   comparison_.run_uncompared([&] {
     comparison_.restart_players({standby_}, [this] { damage_asset(); });
     // Until the new process reports, the sink has the completed pass of the previous one.
-    comparison_.wait_until(
-        "a report of a partial pass (is --media-bytes too small?)", pass_timeout_, [&] {
-          verified_bytes = rehearsal_.fetch_media_status(standby_).verified_bytes;
-          return verified_bytes >= total_bytes_ * kKillPercent / 100 &&
-                 verified_bytes < total_bytes_;
-        });
-    previous_epoch = rehearsal_.fetch_sink_status().surfaces.at(surface.value).epoch;
-    rehearsal_.kill_player(primary_);
+    comparison_.wait_until("a report of a partial pass (is --media-bytes too small?)",
+                           pass_timeout_, [&] {
+                             verified_bytes = cluster_.fetch_media_status(standby_).verified_bytes;
+                             return verified_bytes >= total_bytes_ * kKillPercent / 100 &&
+                                    verified_bytes < total_bytes_;
+                           });
+    previous_epoch = cluster_.fetch_sink_status().surfaces.at(surface.value).epoch;
+    cluster_.kill_player(primary_);
   });
   present_damaged_frame();
   rehearsal_.get_evidence().expect_takeover("a takeover by the verifying standby", standby_,
                                             previous_epoch,
-                                            rehearsal_.fetch_sink_status().show_frame.value());
-  rehearsal_.get_cluster().start_node(primary_);
+                                            cluster_.fetch_sink_status().show_frame.value());
+  cluster_.start_node(primary_);
   expect_repaired(damaged_asset_);
   add_figures({make_figure("kill_verified_pct", 100 * verified_bytes / total_bytes_)});
 }
@@ -128,7 +129,7 @@ void MediaRecovery::present_damaged_frame() {
                     .opacity = kFullOpacity};
   const auto frame = rehearsal_.submit_cue(rehearsal_.get_workload().make_cue({play, fade}));
   comparison_.wait_until("the tick of the damaged frame", kMinPassTimeout,
-                         [&] { return rehearsal_.fetch_sink_status().show_frame > frame; });
+                         [&] { return cluster_.fetch_sink_status().show_frame > frame; });
 }
 
 void MediaRecovery::measure_refill() {
@@ -147,7 +148,7 @@ void MediaRecovery::measure_refill() {
 
 MediaRecovery::PassResult MediaRecovery::run_pass(const std::function<void()>& before_start) {
   // The player logs the end of the pass at once, whereas its status is up to a second old.
-  const auto log_path = rehearsal_.get_cluster().get_log_path(standby_);
+  const auto log_path = cluster_.get_log_path(standby_);
   const auto expected_text = fmt::format("is verified: verified_bytes={} ", total_bytes_);
   std::size_t log_offset = 0;
   const auto start = comparison_.restart_players({standby_}, [&] {
@@ -159,10 +160,9 @@ MediaRecovery::PassResult MediaRecovery::run_pass(const std::function<void()>& b
   const auto end = comparison_.wait_until("the end of the verification pass", pass_timeout_, [&] {
     if (read_monotonic_clock() > progress_time) {
       progress_time += kProgressInterval;
-      rehearsal_.get_progress().print_event(
-          fmt::format("Verified {} of {} MB",
-                      rehearsal_.fetch_media_status(standby_).verified_bytes / kMegabyte,
-                      total_bytes_ / kMegabyte));
+      rehearsal_.get_progress().print_event(fmt::format(
+          "Verified {} of {} MB", cluster_.fetch_media_status(standby_).verified_bytes / kMegabyte,
+          total_bytes_ / kMegabyte));
     }
     log = unwrap_result(read_file(log_path));
     return log.find(expected_text, log_offset) != std::string::npos && log.ends_with('\n');

@@ -41,7 +41,7 @@ struct FloodPhase {
 void run_flood_phase(Rehearsal& rehearsal, NodeId quiet_voter, FloodPhase& phase) {
   const auto& options = rehearsal.get_options();
   rehearsal.get_progress().print_event("Phase: " + phase.name);
-  rehearsal.wait_until_healthy();
+  rehearsal.get_cluster().wait_until_healthy();
   rehearsal.reconnect_consoles({quiet_voter, phase.flood_voter.value_or(quiet_voter)});
   auto submissions = plan_without_retries(
       rehearsal,
@@ -65,13 +65,14 @@ void run_flood_phase(Rehearsal& rehearsal, NodeId quiet_voter, FloodPhase& phase
 }  // namespace
 
 RehearsalResult run_sustained_rate(Rehearsal& rehearsal) {
-  MemoryTrend memory(rehearsal.get_cluster());
+  auto& cluster = rehearsal.get_cluster();
+  MemoryTrend memory(cluster);
   const auto pattern = make_rate_pattern(rehearsal.get_options());
   const auto [start, end] =
       rehearsal.start_submissions(plan_without_retries(rehearsal, pattern, std::nullopt));
-  rehearsal.sleep_until(start + ((end - start) / 2));
+  cluster.sleep_until(start + ((end - start) / 2));
   memory.add_sample("middle");
-  rehearsal.sleep_until(end);
+  cluster.sleep_until(end);
   memory.add_sample("end");
 
   auto result = rehearsal.finish_show();
@@ -87,7 +88,7 @@ RehearsalResult run_sustained_rate(Rehearsal& rehearsal) {
 
 RehearsalResult run_console_flood(Rehearsal& rehearsal) {
   auto followers = rehearsal.get_rig().list_nodes(Role::kVoter);
-  std::erase(followers, rehearsal.wait_until_healthy().leader.value());
+  std::erase(followers, rehearsal.get_cluster().wait_until_healthy().leader.value());
   std::vector<FloodPhase> phases{{"control"}, {"same", followers[0]}, {"other", followers[1]}};
   for (auto& phase : phases) run_flood_phase(rehearsal, followers[0], phase);
 

@@ -84,7 +84,7 @@ void PhaseComparison::run_uncompared(const PhaseScript& script) {
   phase_batches_.clear();
   start_batch();
   script();
-  rehearsal_.sleep_until(get_batch_end());
+  cluster_.sleep_until(get_batch_end());
 }
 
 void PhaseComparison::run_treatment(const PhaseScript& script) {
@@ -114,10 +114,10 @@ void PhaseComparison::start_batch() {
 
 void PhaseComparison::sleep_until(LocalTime deadline) {
   while (get_batch_end() < deadline) {
-    rehearsal_.sleep_until(get_batch_end());
+    cluster_.sleep_until(get_batch_end());
     start_batch();
   }
-  rehearsal_.sleep_until(deadline);
+  cluster_.sleep_until(deadline);
 }
 
 LocalTime PhaseComparison::wait_until(std::string_view description, Duration timeout,
@@ -135,12 +135,11 @@ LocalTime PhaseComparison::wait_until(std::string_view description, Duration tim
 
 LocalTime PhaseComparison::restart_players(const std::vector<NodeId>& players,
                                            const std::function<void()>& before_start) {
-  auto& cluster = rehearsal_.get_cluster();
-  for (const auto player : players) cluster.signal_node(player, SIGKILL);
-  for (const auto player : players) cluster.kill_node(player);
+  for (const auto player : players) cluster_.signal_node(player, SIGKILL);
+  for (const auto player : players) cluster_.kill_node(player);
   // This waits for the expiry of every killed player's records.
-  rehearsal_.kill_player(players.at(0));
-  for (const auto player : players) rehearsal_.clear_data_directory(player);
+  cluster_.kill_player(players.at(0));
+  for (const auto player : players) cluster_.clear_data_directory(player);
   if (before_start) before_start();
 
   const auto advance = rehearsal_.get_workload().draw_duration(0s, kMaxStartAdvance);
@@ -149,7 +148,7 @@ LocalTime PhaseComparison::restart_players(const std::vector<NodeId>& players,
   const auto first_start = read_monotonic_clock();
   for (const auto player : players) {
     starts_without_record_.emplace_back(player, read_monotonic_clock());
-    cluster.start_node(player);
+    cluster_.start_node(player);
     sleep_until(read_monotonic_clock());  // Starts the next batch if it is due.
   }
   return first_start;
@@ -159,7 +158,7 @@ void PhaseComparison::wait_for_standbys() {
   // Status requests during the batch would be a load that the control does not have.
   sleep_until(get_batch_end());
   wait_until("a standby on every surface", kStandbyTimeout, [this] {
-    return std::ranges::all_of(rehearsal_.fetch_sink_status().surfaces,
+    return std::ranges::all_of(cluster_.fetch_sink_status().surfaces,
                                [](const auto& surface) { return surface.standby.has_value(); });
   });
 }

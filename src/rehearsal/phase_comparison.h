@@ -52,6 +52,7 @@ class PhaseComparison {
   void observe_tick(const ClosedTick& tick);
 
   Rehearsal& rehearsal_;
+  SupervisedCluster& cluster_ = rehearsal_.get_cluster();
   const std::size_t control_batch_count_;
   Batches phase_batches_;
   Batches control_batches_;

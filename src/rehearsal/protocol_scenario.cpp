@@ -60,7 +60,7 @@ Phase run_phase(Rehearsal& rehearsal, const std::vector<GoClient>& clients,
       move_faders(std::chrono::duration<float>(end - time) / (end - start));
     });
   }
-  rehearsal.sleep_until(end);
+  rehearsal.get_cluster().sleep_until(end);
   for (auto& result : results) result.get();
   return phase;
 }
@@ -86,21 +86,22 @@ std::vector<Duration> measure_cue_to_screen(const std::vector<SentGo>& gos,
 }  // namespace
 
 RehearsalResult run_go_protocols(Rehearsal& rehearsal) {
+  auto& cluster = rehearsal.get_cluster();
   const auto& config = rehearsal.get_config();
-  const auto leader = rehearsal.wait_until_healthy().leader.value();
+  const auto leader = cluster.wait_until_healthy().leader.value();
   const auto& voter = config.get_node(NodeId((leader.value + 1) % config.rig.voter_count));
   append_to_cluster_file(config, format_control_table(voter));
-  rehearsal.get_cluster().restart_node(voter.id);
-  rehearsal.sleep_for(1s);
-  rehearsal.wait_until_healthy();
+  cluster.restart_node(voter.id);
+  cluster.sleep_for(1s);
+  cluster.wait_until_healthy();
   rehearsal.permit_unrecorded_requests();
 
   const auto clients = connect_go_clients(voter, config.operator_token);
   const std::array phases{
       std::pair("", run_phase(rehearsal, clients, {})),
       std::pair("faders_", run_phase(rehearsal, clients, connect_faders(voter)))};
-  rehearsal.sleep_for((config.rig.lead_frames + kDefaultMaxDelayFrames) *
-                      config.rig.frame_rate.get_period());
+  cluster.sleep_for((config.rig.lead_frames + kDefaultMaxDelayFrames) *
+                    config.rig.frame_rate.get_period());
   // MSC has no replies, so the frames of all protocols are taken from the log.
   std::map<std::string, std::deque<verify::LoggedRequest>> logged;
   auto result = rehearsal.finish_show({}, [&](const verify::LoggedRequest& request) {

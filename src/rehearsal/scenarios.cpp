@@ -42,17 +42,18 @@ RehearsalResult run_leader_fault(Rehearsal& rehearsal) {
 }
 
 void run_primary_kill_trial(Rehearsal& rehearsal) {
+  auto& cluster = rehearsal.get_cluster();
   const auto surface = rehearsal.get_workload().draw_surface();
   rehearsal.start_load({.burst_count = 60, .burst_interval = kStreamInterval});
-  rehearsal.sleep_for(rehearsal.get_workload().draw_duration(50ms, 150ms));
-  const auto before = rehearsal.wait_until_healthy().surfaces.at(surface.value);
+  cluster.sleep_for(rehearsal.get_workload().draw_duration(50ms, 150ms));
+  const auto before = cluster.wait_until_healthy().surfaces.at(surface.value);
   const auto primary = before.on_air.value();
-  rehearsal.kill_player(primary);
+  cluster.kill_player(primary);
   rehearsal.wait_for_replies();
-  rehearsal.get_cluster().start_node(primary);
+  cluster.start_node(primary);
   rehearsal.get_evidence().expect_takeover(
       fmt::format("a takeover from {}", rehearsal.get_rig().get_node_name(primary)),
-      before.standby.value(), before.epoch, rehearsal.wait_until_healthy().show_frame.value());
+      before.standby.value(), before.epoch, cluster.wait_until_healthy().show_frame.value());
 }
 
 RehearsalResult run_primary_kill(Rehearsal& rehearsal) {

@@ -56,6 +56,7 @@ Duration go_to_last_cue(Rehearsal& rehearsal, std::size_t trial_index) {
 }  // namespace
 
 RehearsalResult run_show_load(Rehearsal& rehearsal) {
+  auto& cluster = rehearsal.get_cluster();
   const RehearsalOptions& options = rehearsal.get_options();
   const auto cue_count = static_cast<std::int64_t>(options.show_cue_count);
   const auto& directory = rehearsal.get_config().directory;
@@ -71,7 +72,7 @@ RehearsalResult run_show_load(Rehearsal& rehearsal) {
   std::int64_t peak_rss_kb = 0;
   for (std::size_t index = 0; index < rehearsal.get_burst_count(kDefaultTrialCount); ++index) {
     write_file(sheet_path, make_cue_sheet(rehearsal, options.show_cue_count));
-    rehearsal.sleep_until(
+    cluster.sleep_until(
         rehearsal.start_load({.burst_count = stream_cue_count, .burst_interval = cue_interval})
             .start);
     const auto import =
@@ -90,7 +91,7 @@ RehearsalResult run_show_load(Rehearsal& rehearsal) {
   if (read_file(export_path).value() != read_file(show_path).value()) {
     rehearsal.get_evidence().report_missing("an export that equals the loaded file");
   }
-  const auto voter_rss_kb = read_mean_voter_rss_kb(rehearsal.get_cluster());
+  const auto voter_rss_kb = read_mean_voter_rss_kb(cluster);
   auto result = rehearsal.finish_show();
   result.scenario_figures = {make_figure("show_cues", cue_count),
                              make_figure("import_ms", import_time),

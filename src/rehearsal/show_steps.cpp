@@ -80,7 +80,7 @@ void fire_list_cues(Rehearsal& rehearsal) {
         })) {
       rehearsal.get_evidence().report_missing(fmt::format("a GO that fired cue {}", number));
     }
-    rehearsal.sleep_for(kGoInterval);
+    rehearsal.get_cluster().sleep_for(kGoInterval);
   }
 }
 
@@ -110,20 +110,21 @@ void send_duplicate_requests(Rehearsal& rehearsal) {
 }
 
 void stall_primary(Rehearsal& rehearsal) {
+  auto& cluster = rehearsal.get_cluster();
   const auto start = read_monotonic_clock();
   const auto& rig = rehearsal.get_rig();
   const auto surface = rehearsal.draw_fault_surface();
   start_burst(rehearsal, 1s);
-  const auto primary = rehearsal.wait_until_healthy().surfaces.at(surface.value).on_air.value();
-  rehearsal.get_cluster().signal_node(primary, SIGSTOP);
+  const auto primary = cluster.wait_until_healthy().surfaces.at(surface.value).on_air.value();
+  cluster.signal_node(primary, SIGSTOP);
   print_event(rehearsal, "Fault: primary {} is stopped for {} ms in a burst",
               rig.get_node_name(primary), kPrimaryStallDuration / 1ms);
-  rehearsal.sleep_for(kPrimaryStallDuration);
+  cluster.sleep_for(kPrimaryStallDuration);
   expect_verdict(rehearsal, "a rejection of the resumed primary's stale epoch", primary,
                  Verdict::kStaleEpoch);
-  rehearsal.get_cluster().signal_node(primary, SIGCONT);
+  cluster.signal_node(primary, SIGCONT);
 
-  const auto status = rehearsal.wait_until_healthy().surfaces.at(surface.value);
+  const auto status = cluster.wait_until_healthy().surfaces.at(surface.value);
   print_event(rehearsal, "       {} is on air with epoch {}; {} is the standby",
               rig.get_node_name(status.on_air.value()), status.epoch.value,
               rig.get_node_name(status.standby.value()));
@@ -131,6 +132,7 @@ void stall_primary(Rehearsal& rehearsal) {
 }
 
 void kill_primary_in_fade(Rehearsal& rehearsal) {
+  auto& cluster = rehearsal.get_cluster();
   const auto start = read_monotonic_clock();
   const auto& rig = rehearsal.get_rig();
   const auto surface = rehearsal.draw_fault_surface();
@@ -140,16 +142,16 @@ void kill_primary_in_fade(Rehearsal& rehearsal) {
        {.type = ActionType::kFade,
         .surfaces = rig.get_all_surfaces(),
         .duration_frames = fade_frames}}));
-  rehearsal.sleep_for(kKillDelayInFade);
-  const auto before = rehearsal.wait_until_healthy().surfaces.at(surface.value);
+  cluster.sleep_for(kKillDelayInFade);
+  const auto before = cluster.wait_until_healthy().surfaces.at(surface.value);
   const auto primary = before.on_air.value();
   print_event(rehearsal, "Fault: primary {} is killed in a fade", rig.get_node_name(primary));
-  rehearsal.kill_player(primary);
+  cluster.kill_player(primary);
   rehearsal.get_evidence().expect_takeover("a takeover during the fade", rig.get_partner(primary),
                                            before.epoch, fade_start + fade_frames);
 
-  rehearsal.get_cluster().start_node(primary);
-  const auto after = rehearsal.wait_until_healthy().surfaces.at(surface.value);
+  cluster.start_node(primary);
+  const auto after = cluster.wait_until_healthy().surfaces.at(surface.value);
   print_event(rehearsal, "       {} took over at frame {} of {}; {} has restarted",
               rig.get_node_name(after.on_air.value()), after.takeover_frame - fade_start,
               fade_frames, rig.get_node_name(primary));
@@ -157,16 +159,17 @@ void kill_primary_in_fade(Rehearsal& rehearsal) {
 }
 
 void kill_leader_in_burst(Rehearsal& rehearsal) {
+  auto& cluster = rehearsal.get_cluster();
   const auto start = read_monotonic_clock();
   const auto& rig = rehearsal.get_rig();
-  const auto before = rehearsal.wait_until_healthy();
+  const auto before = cluster.wait_until_healthy();
   const auto leader = before.leader.value();
   print_event(rehearsal, "Fault: leader {} is killed in a burst", rig.get_node_name(leader));
   const auto burst = start_burst(rehearsal, kLeaderKillBurstDuration);
-  rehearsal.kill_node_at(leader, burst.start + (kLeaderKillBurstDuration / 2));
+  cluster.kill_node_at(leader, burst.start + (kLeaderKillBurstDuration / 2));
   rehearsal.wait_for_replies();
 
-  rehearsal.get_cluster().start_node(leader);
+  cluster.start_node(leader);
   const auto after = rehearsal.expect_election(before.term);
   print_event(rehearsal, "       {} is the leader; {} has restarted and caught up",
               rig.get_node_name(after.leader.value()), rig.get_node_name(leader));
@@ -174,30 +177,31 @@ void kill_leader_in_burst(Rehearsal& rehearsal) {
 }
 
 void restart_empty_standby(Rehearsal& rehearsal) {
-  const auto start = read_monotonic_clock();
   auto& cluster = rehearsal.get_cluster();
+  const auto start = read_monotonic_clock();
   const auto surface = rehearsal.draw_fault_surface();
-  const auto standby = rehearsal.wait_until_healthy().surfaces.at(surface.value).standby.value();
+  const auto standby = cluster.wait_until_healthy().surfaces.at(surface.value).standby.value();
   const auto& node = cluster.get_config().get_node(standby);
   print_event(rehearsal, "Fault: standby {} restarts in a burst with an empty data directory",
               node.name);
-  rehearsal.kill_player(standby);
-  rehearsal.clear_data_directory(standby);
+  cluster.kill_player(standby);
+  cluster.clear_data_directory(standby);
   expect_verdict(rehearsal, "a good record from the restarted standby", standby, Verdict::kStandby);
 
   start_burst(rehearsal, 1s);
   cluster.start_node(standby);
   print_event(rehearsal, "       {} has fetched {} log entries and can take over", node.name,
-              rehearsal.wait_until_healthy().release_index.value);
+              cluster.wait_until_healthy().release_index.value);
   rehearsal.record_fault({"a restarted standby", {start, read_monotonic_clock()}});
 }
 
 /// To the remaining voters, a stopped majority is indistinguishable from a partition, and a signal
 /// needs no privileges.
 void stop_voter_majority(Rehearsal& rehearsal) {
+  auto& cluster = rehearsal.get_cluster();
   const auto start = read_monotonic_clock();
   const auto& rig = rehearsal.get_rig();
-  const auto leader = rehearsal.wait_until_healthy().leader.value();
+  const auto leader = cluster.wait_until_healthy().leader.value();
   const auto minority = select_minority(rig, leader);
   auto majority = rig.list_nodes(Role::kVoter);
   std::erase_if(majority, [&](NodeId voter) { return minority.test(voter.value); });
@@ -206,17 +210,17 @@ void stop_voter_majority(Rehearsal& rehearsal) {
   rehearsal.exclude_from_statistics(scheduled_cue);
   const auto due_frame = rehearsal.submit_cue(scheduled_cue);
 
-  for (const auto voter : majority) rehearsal.get_cluster().signal_node(voter, SIGSTOP);
+  for (const auto voter : majority) cluster.signal_node(voter, SIGSTOP);
   print_event(rehearsal, "Fault: {} of {} voters are stopped for {} s; a cue is due at frame {}",
               majority.size(), rig.voter_count, kCutOffDuration / 1s, due_frame.value);
-  rehearsal.sleep_for(kSignalDeliveryMargin);
+  cluster.sleep_for(kSignalDeliveryMargin);
   TimeInterval interval{.start = read_monotonic_clock()};
   send_cues_to_minority(rehearsal, leader);
   print_event(rehearsal, "       {} new cues go to the minority; the on-time figure excludes them",
               kCutOffCueCount);
-  rehearsal.sleep_for(kCutOffDuration);
+  cluster.sleep_for(kCutOffDuration);
   interval.end = read_monotonic_clock();
-  for (const auto voter : majority) rehearsal.get_cluster().signal_node(voter, SIGCONT);
+  for (const auto voter : majority) cluster.signal_node(voter, SIGCONT);
 
   rehearsal.record_cut_off({.voters = minority, .interval = interval});
   rehearsal.get_evidence().expect_record(
@@ -225,23 +229,24 @@ void stop_voter_majority(Rehearsal& rehearsal) {
       });
   rehearsal.wait_for_replies();
   print_event(rehearsal, "       The voters have resumed; {} is the leader",
-              rig.get_node_name(rehearsal.wait_until_healthy().leader.value()));
+              rig.get_node_name(cluster.wait_until_healthy().leader.value()));
   rehearsal.record_fault({"a stopped majority", {start, read_monotonic_clock()}, true});
 }
 
 void cut_off_minority(Rehearsal& rehearsal) {
+  auto& cluster = rehearsal.get_cluster();
   const auto start = read_monotonic_clock();
-  const auto before = rehearsal.wait_until_healthy();
+  const auto before = cluster.wait_until_healthy();
   const auto leader = before.leader.value();
   const auto minority = select_minority(rehearsal.get_rig(), leader);
   print_event(rehearsal, "Fault: {} voters, including leader {}, are cut off for {} s in a burst",
               minority.count(), rehearsal.get_rig().get_node_name(leader), kCutOffDuration / 1s);
   NetworkCut cut(rehearsal.get_config(), minority);
-  rehearsal.sleep_until(start_burst(rehearsal, 1s).start + kCutOffDelayInBurst);
+  cluster.sleep_until(start_burst(rehearsal, 1s).start + kCutOffDelayInBurst);
   cut.start_cut();
   TimeInterval interval{.start = read_monotonic_clock()};
   send_cues_to_minority(rehearsal, leader);
-  rehearsal.sleep_for(kCutOffDuration);
+  cluster.sleep_for(kCutOffDuration);
   interval.end = read_monotonic_clock();
   NetworkCut::end_cut();
 

@@ -32,11 +32,12 @@ void load_history(Rehearsal& rehearsal, std::size_t cue_count) {
 }  // namespace
 
 RehearsalResult run_standby_catch_up(Rehearsal& rehearsal) {
+  auto& cluster = rehearsal.get_cluster();
   constexpr std::int64_t kKibibyte = 1024;
   const auto cue_count = static_cast<std::int64_t>(rehearsal.get_options().history_cue_count);
-  const auto initial_rss_kb = read_mean_voter_rss_kb(rehearsal.get_cluster());
+  const auto initial_rss_kb = read_mean_voter_rss_kb(cluster);
   load_history(rehearsal, cue_count);
-  const auto rss_kb = read_mean_voter_rss_kb(rehearsal.get_cluster());
+  const auto rss_kb = read_mean_voter_rss_kb(cluster);
   rehearsal.reconnect_consoles();
 
   PhaseComparison comparison(rehearsal, kDefaultControlBurstCount);
@@ -52,15 +53,16 @@ RehearsalResult run_standby_catch_up(Rehearsal& rehearsal) {
 RehearsalResult run_standby_restart_all(Rehearsal& rehearsal) {
   PhaseComparison comparison(rehearsal, kDefaultControlBurstCount);
   comparison.run_alternating([&] {
-    comparison.restart_players(rehearsal.fetch_standbys());
+    comparison.restart_players(rehearsal.get_cluster().fetch_standbys());
     comparison.wait_for_standbys();
   });
   return comparison.finish_show();
 }
 
 RehearsalResult run_heartbeat_flood(Rehearsal& rehearsal) {
+  auto& cluster = rehearsal.get_cluster();
   const auto player = rehearsal.draw_standby();
-  rehearsal.kill_player(player);
+  cluster.kill_player(player);
   auto sender = std::make_unique<HeartbeatSender>(rehearsal.get_config(), player);
   Duration flood_duration{};
   PhaseComparison comparison(rehearsal, kDefaultControlBurstCount);
@@ -68,14 +70,14 @@ RehearsalResult run_heartbeat_flood(Rehearsal& rehearsal) {
     const auto initial_count = sender->get_message_count();
     flood_duration += comparison.get_batch_end() - read_monotonic_clock();
     sender->send_until(comparison.get_batch_end());
-    if (rehearsal.fetch_media_status(player).verified_bytes <= initial_count) {
+    if (cluster.fetch_media_status(player).verified_bytes <= initial_count) {
       rehearsal.get_evidence().report_missing(
           fmt::format("a heartbeat after number {} in the sink's status", initial_count));
     }
   });
   const auto message_rate = sender->get_message_count() * 1s / flood_duration;
   sender.reset();  // Frees the player's ports.
-  rehearsal.get_cluster().start_node(player);
+  cluster.start_node(player);
   return comparison.finish_show({make_figure("heartbeats_per_s", message_rate)});
 }
 

@@ -4,6 +4,7 @@
 
 #include "rehearsal/errors.h"
 #include "rehearsal/media_arrangement.h"
+#include "rehearsal/workload.h"
 #include "runtime/scheduling.h"
 #include "showfile/show_file.h"
 #include "storage/log_format.h"

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "rehearsal/rehearsal.h"
+#include "rehearsal/rehearsal_options.h"
 
 namespace cuelock {
 
