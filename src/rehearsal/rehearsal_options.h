@@ -41,7 +41,7 @@ struct RehearsalOptions {
   bool strict = false;
   /// The cluster directory. If empty, it is a temporary directory that is kept only on failure.
   std::filesystem::path keep_directory;
-  /// If set, the media is in a temporary directory below this one.
+  /// If set, the media is in a new directory below this one, which is kept with the cluster.
   std::filesystem::path media_parent;
 
   [[nodiscard]] Duration get_duration() const { return duration_seconds.value() * 1s; }

@@ -54,13 +54,15 @@ Result<RehearsalResult> run_rehearsal(const RehearsalOptions& options,
   const auto directory = options.keep_directory.empty()
                              ? temporary_directory.emplace(get_temporary_parent()).get_path()
                              : options.keep_directory;
+  std::optional<TemporaryDirectory> media_directory;
+  if (!options.media_parent.empty()) media_directory.emplace(options.media_parent);
   const auto keep_directory = [&] {
+    // `cuelock verify` reads the media.
+    if (media_directory && !options.recovery) media_directory->release_ownership();
     if (temporary_directory) temporary_directory->release_ownership();
     progress.print_event(fmt::format("The cluster directory is kept: {}", directory.string()));
   };
   progress.reset_timer();
-  std::optional<TemporaryDirectory> media_directory;
-  if (!options.media_parent.empty()) media_directory.emplace(options.media_parent);
   std::optional<MediaGuard> media_guard;
   const auto config = create_cluster(directory, options, media_directory, media_guard);
   if (!config) return tl::unexpected(config.error());
@@ -77,6 +79,7 @@ Result<RehearsalResult> run_rehearsal(const RehearsalOptions& options,
     if (!result.has_passed() || !temporary_directory) keep_directory();
     return result;
   } catch (const RehearsalInterrupted&) {
+    if (!temporary_directory) keep_directory();
     throw;
   } catch (const std::exception&) {
     keep_directory();

@@ -15,6 +15,12 @@ def run_scenario(directory, scenario, *options):
     return json.loads(process.stdout)["scenarios"][scenario]
 
 
+@pytest.fixture
+def media_parent(tmp_path):
+    (tmp_path / "media").mkdir()
+    return tmp_path / "media"
+
+
 @pytest.mark.parametrize("scenario", ["leader_kill", "leader_pause", "leader_isolation"])
 def test_each_leader_fault_causes_an_election(cluster_directory, scenario):
     figures = run_scenario(cluster_directory, scenario, "--bursts", 1)
@@ -23,11 +29,14 @@ def test_each_leader_fault_causes_an_election(cluster_directory, scenario):
     assert 0 < figures["burst_max_frames"] <= figures["max_frames"]
 
 
-def test_sustained_rate_sends_rate_times_duration(cluster_directory):
-    figures = run_scenario(cluster_directory, "sustained_rate", "--rate", 1000, "--duration", 2)
+def test_sustained_rate_sends_rate_times_duration(cluster_directory, media_parent):
+    options = ["--rate", 1000, "--duration", 2, "--media-in", media_parent]
+    figures = run_scenario(cluster_directory, "sustained_rate", *options)
     assert figures["cues"] == 2000
     assert 0 < figures["acked_per_s"] <= 1000
     assert figures["voter_middle_mb"] > 0
+    assert (cluster_directory / "sustained_rate/media").resolve().parent == media_parent
+    run_cuelock("verify", cluster_directory / "sustained_rate")
 
 
 def test_console_flood_measures_only_the_quiet_console(cluster_directory):
@@ -37,14 +46,16 @@ def test_console_flood_measures_only_the_quiet_console(cluster_directory):
     assert figures["other_flood_acked_per_s"] > 20
 
 
-def test_short_full_show_has_the_whole_load_and_every_fault(cluster_directory):
-    figures = run_scenario(cluster_directory, "full_show", "--duration", 18, "--media-bytes", 1)
+def test_short_full_show_has_the_whole_load_and_every_fault(cluster_directory, media_parent):
+    options = ["--duration", 18, "--media-bytes", 1, "--media-in", media_parent]
+    figures = run_scenario(cluster_directory, "full_show", *options)
     assert figures["duration_s"] >= 18
     assert figures["cues"] >= 2500 + 30 * BURST_SIZE
     assert figures["timecode_cues"] == 2 * (2 + BURST_SIZE)
     assert figures["takeovers"] >= 2
     assert figures["elections"] >= 2
     assert figures["verify_rss_mb"] > 0
+    assert not list(media_parent.iterdir())
 
 
 @pytest.mark.parametrize(
