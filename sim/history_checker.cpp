@@ -1,7 +1,7 @@
 #include "sim/history_checker.h"
 
 #include "base/hash.h"
-#include "verify/log_checks.h"
+#include "verify/checks/log_checks.h"
 
 namespace cuelock::sim {
 namespace {

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "model/resolution.h"
-#include "verify/reference_layer.h"
+#include "verify/reference/reference_layer.h"
 
 namespace cuelock::sim {
 

@@ -5,7 +5,7 @@
 #include "sim/list_model.h"
 #include "sim/timecode_source.h"
 #include "sim/timing_checker.h"
-#include "verify/reference_timeline.h"
+#include "verify/reference/reference_timeline.h"
 
 namespace cuelock::sim {
 namespace {

@@ -3,7 +3,7 @@
 #include <array>
 
 #include "sim/history_checker.h"
-#include "verify/reference_timeline.h"
+#include "verify/reference/reference_timeline.h"
 
 namespace cuelock::sim {
 namespace {

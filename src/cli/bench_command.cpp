@@ -2,9 +2,9 @@
 
 #include "cli/commands.h"
 #include "cli/rehearsal_options.h"
-#include "rehearsal/network_cut.h"
-#include "rehearsal/run_rehearsal.h"
-#include "rehearsal/scenarios.h"
+#include "rehearsal/harness/network_cut.h"
+#include "rehearsal/harness/run_rehearsal.h"
+#include "rehearsal/scenarios/scenarios.h"
 
 namespace cuelock {
 namespace {

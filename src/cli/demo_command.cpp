@@ -4,11 +4,11 @@
 #include "cli/commands.h"
 #include "cli/rehearsal_options.h"
 #include "cli/up_command.h"
-#include "rehearsal/demo.h"
 #include "rehearsal/errors.h"
-#include "rehearsal/run_rehearsal.h"
+#include "rehearsal/harness/run_rehearsal.h"
+#include "rehearsal/scenarios/demo.h"
 #include "runtime/scheduling.h"
-#include "verify/evidence_files.h"
+#include "verify/recording/evidence_files.h"
 
 namespace cuelock {
 namespace {

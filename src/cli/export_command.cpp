@@ -2,7 +2,7 @@
 #include <memory>
 
 #include "cli/commands.h"
-#include "verify/export.h"
+#include "verify/recording/export.h"
 
 namespace cuelock {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "rehearsal/rehearsal_options.h"
+#include "rehearsal/harness/rehearsal_options.h"
 
 namespace cuelock {
 

@@ -1,7 +1,7 @@
 #include <memory>
 
 #include "cli/commands.h"
-#include "verify/recording.h"
+#include "verify/recording/recording.h"
 #include "verify/report_format.h"
 
 namespace cuelock {

@@ -2,10 +2,10 @@
 
 #include "report/page.h"
 #include "runtime/frame_log_directory.h"
-#include "verify/cluster_files.h"
-#include "verify/log_checks.h"
+#include "verify/checks/log_checks.h"
 #include "verify/performances.h"
-#include "verify/recording.h"
+#include "verify/recording/cluster_files.h"
+#include "verify/recording/recording.h"
 
 namespace cuelock {
 

@@ -1,6 +1,6 @@
 #include "verify/performances.h"
 
-#include "verify/log_checks.h"
+#include "verify/checks/log_checks.h"
 
 namespace cuelock::verify {
 

@@ -1,7 +1,7 @@
 #include "verify/verifier.h"
 
-#include "verify/history_checks.h"
-#include "verify/log_checks.h"
+#include "verify/checks/history_checks.h"
+#include "verify/checks/log_checks.h"
 #include "verify/performances.h"
 
 namespace cuelock {

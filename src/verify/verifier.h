@@ -1,9 +1,9 @@
 #pragma once
 
 #include "model/frame_record.h"
+#include "verify/checks/tick_checker.h"
 #include "verify/evidence.h"
 #include "verify/log_interpreter.h"
-#include "verify/tick_checker.h"
 
 namespace cuelock {
 

@@ -1,4 +1,4 @@
-#include "rehearsal/incidents.h"
+#include "rehearsal/results/incidents.h"
 
 #include <gmock/gmock.h>
 

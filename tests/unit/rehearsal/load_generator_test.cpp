@@ -1,4 +1,4 @@
-#include "rehearsal/load_generator.h"
+#include "rehearsal/load/load_generator.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "rehearsal/fault_evidence.h"
-#include "rehearsal/rehearsal_result.h"
-#include "rehearsal/resource_usage.h"
+#include "rehearsal/results/fault_evidence.h"
+#include "rehearsal/results/rehearsal_result.h"
+#include "rehearsal/results/resource_usage.h"
 
 namespace cuelock {
 namespace {

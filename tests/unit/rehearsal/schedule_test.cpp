@@ -1,4 +1,4 @@
-#include "rehearsal/schedule.h"
+#include "rehearsal/load/schedule.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck.h>

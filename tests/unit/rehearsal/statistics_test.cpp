@@ -1,4 +1,4 @@
-#include "rehearsal/statistics.h"
+#include "rehearsal/results/statistics.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "rehearsal/workload.h"
+#include "rehearsal/load/workload.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #include "sim/show_scenario.h"
 
-#include "verify/reference_timeline.h"
+#include "verify/reference/reference_timeline.h"
 
 namespace cuelock::sim {
 

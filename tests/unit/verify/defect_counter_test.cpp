@@ -1,4 +1,4 @@
-#include "verify/defect_counter.h"
+#include "verify/checks/defect_counter.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>

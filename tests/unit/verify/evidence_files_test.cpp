@@ -1,4 +1,4 @@
-#include "verify/evidence_files.h"
+#include "verify/recording/evidence_files.h"
 
 #include "system/files.h"
 #include "system/temporary_directory.h"

@@ -1,4 +1,4 @@
-#include "verify/recording.h"
+#include "verify/recording/recording.h"
 
 #include <gmock/gmock.h>
 
@@ -12,8 +12,8 @@
 #include "storage/memory_segments.h"
 #include "system/files.h"
 #include "system/temporary_directory.h"
-#include "verify/evidence_files.h"
-#include "verify/export.h"
+#include "verify/recording/evidence_files.h"
+#include "verify/recording/export.h"
 #include "verify/sample_show.h"
 
 namespace cuelock {

@@ -1,4 +1,4 @@
-#include "verify/reference_timeline.h"
+#include "verify/reference/reference_timeline.h"
 
 #include <gtest/gtest.h>
 

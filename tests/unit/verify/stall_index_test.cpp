@@ -1,4 +1,4 @@
-#include "verify/stall_index.h"
+#include "verify/checks/stall_index.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,45 @@
+#include "rehearsal/results/fault_evidence.h"
+
+#include <algorithm>
+
+namespace cuelock {
+
+void FaultEvidence::expect_record(std::string description, TimeInterval interval,
+                                  RecordPredicate predicate) {
+  unmet_record_expectations_.emplace_back(std::move(description), interval, std::move(predicate));
+}
+
+void FaultEvidence::expect_in_report(std::string description, ReportPredicate predicate) {
+  report_expectations_.emplace_back(std::move(description), std::move(predicate));
+}
+
+void FaultEvidence::expect_takeover(std::string description, NodeId successor, Epoch previous_epoch,
+                                    ShowFrame last_tick) {
+  expect_record(std::move(description), {kDistantPast, kDistantFuture}, [=](const auto& judged) {
+    return judged.player == successor && judged.verdict == Verdict::kPresented &&
+           judged.record.epoch > previous_epoch && judged.record.show_frame <= last_tick;
+  });
+}
+
+void FaultEvidence::report_missing(std::string description) {
+  missing_descriptions_.push_back(std::move(description));
+}
+
+void FaultEvidence::observe_tick(LocalTime closed_at, const std::vector<JudgedRecord>& records) {
+  std::erase_if(unmet_record_expectations_, [&](const RecordExpectation& expectation) {
+    return expectation.interval.contains(closed_at) &&
+           std::ranges::any_of(records, expectation.predicate);
+  });
+}
+
+std::vector<std::string> FaultEvidence::list_missing(const VerificationReport& report) const {
+  auto descriptions = missing_descriptions_;
+  std::ranges::transform(unmet_record_expectations_, std::back_inserter(descriptions),
+                         &RecordExpectation::description);
+  for (const auto& [description, predicate] : report_expectations_) {
+    if (!predicate(report)) descriptions.push_back(description);
+  }
+  return descriptions;
+}
+
+}  // namespace cuelock

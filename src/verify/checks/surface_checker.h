@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "verify/checks/defect_counter.h"
+#include "verify/reference/reference_timeline.h"
+
+namespace cuelock::verify {
+
+/// Follows one surface from tick to tick: its content, its lease and its blank intervals.
+class SurfaceChecker {
+ public:
+  using Records = std::span<const JudgedRecord* const>;
+
+  /// `rig` and `report` must outlive the checker.
+  SurfaceChecker(const Rig& rig, SurfaceId surface, VerificationReport& report)
+      : rig_(rig), surface_(surface), report_(report) {}
+
+  /// Checks this surface's `records` of one tick, adds to `defects`, and returns the presented
+  /// record, or null. `stalled` means that a host stall may have delayed the records.
+  const JudgedRecord* check_tick(Records records, const ExpectedFrame& expected, bool stalled,
+                                 TickDefects& defects);
+  /// The sink restarted or ticks are missing, so the fence may have changed unobserved.
+  void forget_fence() { fence_known_ = false; }
+  /// Reports the blank ticks after the last presented frame, and returns whether they are a dark
+  /// interval. The recording ends with `all_blank_count` ticks that presented no surface.
+  [[nodiscard]] bool finish_recording(std::int64_t all_blank_count);
+
+ private:
+  void check_content(const JudgedRecord& judged, const ExpectedFrame& expected,
+                     TickDefects& defects);
+  void check_epoch(const JudgedRecord& presented, ShowFrame tick);
+  void check_blank_tick(Records records, const ExpectedFrame& expected, bool stalled);
+  void check_resumption(const JudgedRecord& presented, ShowFrame tick);
+  void add_violation(Check check, ShowFrame tick, const JudgedRecord& judged,
+                     const std::string& description);
+
+  /// The ticks since the last presented frame.
+  struct BlankInterval {
+    std::int64_t tick_count = 0;
+    /// Those outside host stalls for which a record, good or not, arrived in time.
+    std::int64_t delivered_count = 0;
+  };
+
+  const Rig& rig_;
+  SurfaceId surface_;
+  VerificationReport& report_;
+  /// The epoch and the sender of the last presented record.
+  std::optional<Fence> fence_;
+  bool fence_known_ = false;
+  BlankInterval blank_;
+};
+
+}  // namespace cuelock::verify

@@ -1,0 +1,167 @@
+#include "verify/checks/tick_checker.h"
+
+#include <utility>
+
+namespace cuelock::verify {
+
+TickChecker::TickChecker(const Evidence& evidence, LogInterpreter& interpreter,
+                         VerificationReport& report)
+    : evidence_(evidence),
+      interpreter_(interpreter),
+      report_(report),
+      timeline_(evidence, interpreter),
+      stalls_(evidence.stalls),
+      records_by_surface_(evidence.rig.surfaces.size()),
+      all_defects_(evidence.rig.surfaces.size()),
+      defects_outside_stalls_(evidence.rig.surfaces.size()) {
+  for (const SurfaceId surface : evidence.rig.get_all_surfaces().to_vector()) {
+    surfaces_.emplace_back(evidence.rig, surface, report);
+  }
+}
+
+void TickChecker::begin_sink_run() {
+  sink_restarted_ = true;
+}
+
+void TickChecker::check_tick(const ClosedTick& tick, std::int64_t dropped_count) {
+  advance_release(tick.release_index);
+  if (!report_.is_selected(tick.tick)) return;
+  ++report_.ticks.tick_count;
+  if (sink_restarted_) ++report_.ticks.sink_run_count;
+  const Duration period = evidence_.rig.frame_rate.get_period();
+  const LocalTime start = tick.presented_at - tick.lateness;
+  const bool stalled = stalls_.measure_overlap({start - (kStallReachTicks * period), start}) > 0ns;
+
+  TickDefects defects;
+  check_order(tick.tick, dropped_count, defects);
+  const SurfaceSet presented = check_surfaces(tick, stalled, defects);
+  all_blank_count_ = presented.empty() ? all_blank_count_ + 1 : 0;
+  if (!presented.empty()) {
+    last_presented_tick_ = tick.tick;
+    check_cut_offs(tick, defects);
+  }
+  // Before the first presented frame, a late tick delays nothing.
+  if (last_presented_tick_) {
+    defects.late = tick.lateness > period;
+    report_.ticks.max_lateness = std::max(report_.ticks.max_lateness, tick.lateness);
+  }
+  all_defects_.add_tick(defects, presented, false);
+  defects.late =
+      defects.late && tick.lateness - stalls_.measure_overlap({start, tick.presented_at}) > period;
+  defects_outside_stalls_.add_tick(defects, presented, stalled);
+}
+
+void TickChecker::finish_recording(LogIndex release_index) {
+  advance_release(release_index);
+  interpreter_.apply_unreleased_entries();
+  SurfaceSet dark_surfaces;
+  for (SurfaceId surface; surface.value < surfaces_.size(); ++surface) {
+    if (surfaces_[surface.value].finish_recording(all_blank_count_)) dark_surfaces.insert(surface);
+  }
+  report_.ticks.defects = all_defects_.get_counts(dark_surfaces);
+  report_.ticks.defects_outside_stalls = defects_outside_stalls_.get_counts(dark_surfaces);
+  if (!last_presented_tick_) {
+    report_.add_violation(Check::kEmptyRecording,
+                          "the recording has {} ticks and no presented frame",
+                          report_.ticks.tick_count);
+    return;
+  }
+  ShowFrame last_received_frame;
+  for (const auto& [index, logged] : interpreter_.get_requests()) {
+    if (!interpreter_.has_run(logged) || !logged.is_timed() || !report_.is_selected(index))
+      continue;
+    last_received_frame = std::max(last_received_frame, logged.stamped.received_frame);
+    if (logged.acknowledged && logged.is_cue() && interpreter_.is_executable(logged) &&
+        logged.stamped.assigned_frame <= *last_presented_tick_) {
+      ++report_.cues.observed_count;
+    }
+  }
+  // No later block counts the ticks that were dropped at the end, but a release proves they
+  // existed.
+  if (last_tick_ && last_received_frame > *last_tick_) {
+    report_.warnings.push_back(
+        fmt::format("the recording ends at tick {}, but the sink ran until at least tick {}",
+                    last_tick_->value, last_received_frame.value));
+  }
+}
+
+void TickChecker::advance_release(LogIndex release_index) {
+  const ReleaseStep step = interpreter_.release_entries(release_index);
+  for (const LoggedRequest* logged : step.requests) {
+    if (last_presented_tick_ && logged->stamped.assigned_frame <= *last_presented_tick_) {
+      report_.add_violation(Check::kReleasedLate,
+                            "{} has assigned_frame {}, but was released after tick {}",
+                            describe_request(*logged), logged->stamped.assigned_frame.value,
+                            last_presented_tick_->value);
+    }
+  }
+  timeline_.apply_release(step);
+}
+
+void TickChecker::check_order(ShowFrame tick, std::int64_t dropped_count, TickDefects& defects) {
+  const ShowFrame previous = std::exchange(last_tick_, tick).value_or(tick - 1 - dropped_count);
+  const bool restarted = std::exchange(sink_restarted_, false);
+  const auto missing_count = tick - previous - 1;
+  if (restarted || missing_count != 0) {
+    for (SurfaceChecker& surface : surfaces_) surface.forget_fence();
+  }
+  defects.rewound = missing_count < (restarted ? 0 : dropped_count);
+  defects.skipped = !restarted && missing_count > dropped_count;
+  if (defects.rewound || defects.skipped) {
+    report_.add_violation(Check::kTickOutOfOrder, "tick {} follows tick {}", tick.value,
+                          previous.value);
+  } else if (missing_count > 0) {
+    report_.ticks.missing_tick_count += missing_count;
+    auto& gaps = report_.ticks.gaps;
+    if (gaps.size() < kMaxListedEvents) {
+      gaps.push_back({previous, tick, missing_count > dropped_count});
+    }
+  }
+}
+
+void TickChecker::group_records(const ClosedTick& tick) {
+  const Rig& rig = evidence_.rig;
+  for (auto& records : records_by_surface_) records.clear();
+  for (const JudgedRecord& judged : tick.records) {
+    if (judged.player > rig.get_sink() && judged.player.value < rig.get_node_count()) {
+      records_by_surface_[rig.get_surface(judged.player).value].push_back(&judged);
+    } else {
+      report_.add_violation(Check::kDamagedRecording,
+                            "tick {} has a record of node {}, which is not a player of this rig",
+                            tick.tick.value, judged.player.value);
+    }
+  }
+}
+
+SurfaceSet TickChecker::check_surfaces(const ClosedTick& tick, bool stalled, TickDefects& defects) {
+  group_records(tick);
+  const ExpectedFrame& expected = timeline_.compute_frame(tick.tick);
+  SurfaceSet presented_surfaces;
+  const FrameRecord* first = nullptr;
+  for (std::size_t surface = 0; surface < surfaces_.size(); ++surface) {
+    const JudgedRecord* presented =
+        surfaces_[surface].check_tick(records_by_surface_[surface], expected, stalled, defects);
+    if (presented == nullptr) continue;
+    presented_surfaces.insert(SurfaceId(surface));
+    if (first == nullptr) first = &presented->record;
+    defects.split = defects.split || presented->record.show_frame != first->show_frame ||
+                    presented->record.cue_sequence != first->cue_sequence;
+  }
+  return presented_surfaces;
+}
+
+void TickChecker::check_cut_offs(const ClosedTick& tick, const TickDefects& defects) {
+  if (std::ranges::none_of(evidence_.history.cut_offs, [&](const CutOff& cut_off) {
+        return cut_off.interval.contains(tick.presented_at);
+      })) {
+    return;
+  }
+  ++report_.ticks.cut_off_tick_count;
+  if (defects != TickDefects()) {
+    report_.add_violation(Check::kWrongFrameWhileCutOff,
+                          "tick {} presented a wrong frame while voters were cut off",
+                          tick.tick.value);
+  }
+}
+
+}  // namespace cuelock::verify

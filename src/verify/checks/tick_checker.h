@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "verify/checks/stall_index.h"
+#include "verify/checks/surface_checker.h"
+
+namespace cuelock::verify {
+
+/// Checks each tick against the log as far as the sink had released it, and fills `report.ticks`.
+class TickChecker {
+ public:
+  /// The arguments must outlive the checker.
+  TickChecker(const Evidence& evidence, LogInterpreter& interpreter, VerificationReport& report);
+
+  void begin_sink_run();
+  void check_tick(const ClosedTick& tick, std::int64_t dropped_count);
+  /// Applies the rest of the log. `release_index` may include releases after the last tick.
+  void finish_recording(LogIndex release_index);
+
+ private:
+  void advance_release(LogIndex release_index);
+  void check_order(ShowFrame tick, std::int64_t dropped_count, TickDefects& defects);
+  void group_records(const ClosedTick& tick);
+  /// Returns the presented surfaces.
+  SurfaceSet check_surfaces(const ClosedTick& tick, bool stalled, TickDefects& defects);
+  void check_cut_offs(const ClosedTick& tick, const TickDefects& defects);
+
+  const Evidence& evidence_;
+  LogInterpreter& interpreter_;
+  VerificationReport& report_;
+  ReferenceTimeline timeline_;
+  StallIndex stalls_;
+  std::vector<SurfaceChecker> surfaces_;
+  std::vector<std::vector<const JudgedRecord*>> records_by_surface_;
+  DefectCounter all_defects_;
+  DefectCounter defects_outside_stalls_;
+  std::optional<ShowFrame> last_tick_;
+  std::optional<ShowFrame> last_presented_tick_;
+  /// The recorded ticks after `last_presented_tick_`.
+  std::int64_t all_blank_count_ = 0;
+  bool sink_restarted_ = false;
+};
+
+}  // namespace cuelock::verify

@@ -1,0 +1,94 @@
+#include "verify/recording/recording.h"
+
+#include "api/staged_media.h"
+#include "runtime/frame_log_writer.h"
+#include "verify/performances.h"
+#include "verify/recording/cluster_files.h"
+#include "verify/recording/evidence_files.h"
+#include "verify/recording/media_digests.h"
+
+namespace cuelock {
+namespace {
+
+std::uintmax_t count_frame_log_bytes(const ClusterConfig& config) {
+  std::uintmax_t byte_count = 0;
+  for (const auto& path : list_frame_logs(config.get_node(config.rig.get_sink()).data_directory)) {
+    byte_count += std::filesystem::file_size(path);
+  }
+  return byte_count;
+}
+
+Result<Evidence> read_evidence(const ClusterConfig& config, const VerifyOptions& options,
+                               DamageList& log_damage) {
+  auto logs = read_cluster_logs(config, log_damage);
+  if (!logs) return tl::unexpected(logs.error());
+  Evidence evidence{config.rig, std::move(*logs)};
+
+  auto history = read_recorded_history(config, options);
+  if (!history) return tl::unexpected(history.error());
+  evidence.history = std::move(*history);
+  const auto stalls_path = options.stalls_file.value_or(config.directory / kStallsFileName);
+  if (options.stalls_file || std::filesystem::exists(stalls_path)) {
+    auto stalls = read_stalls_file(stalls_path);
+    if (!stalls) return tl::unexpected(stalls.error());
+    evidence.stalls = std::move(*stalls);
+  }
+  return evidence;
+}
+
+}  // namespace
+
+Result<ClientHistory> read_recorded_history(const ClusterConfig& config,
+                                            const VerifyOptions& options) {
+  const auto path = options.history_file.value_or(config.directory / kHistoryFileName);
+  if (!options.history_file && !std::filesystem::exists(path)) return ClientHistory();
+  return read_history_file(path, load_name_index(config));
+}
+
+Result<VerificationReport> verify_recording(const ClusterConfig& config,
+                                            const VerifyOptions& options) {
+  const auto initial_byte_count = count_frame_log_bytes(config);
+  DamageList log_damage;
+  auto evidence = read_evidence(config, options, log_damage);
+  if (!evidence) return tl::unexpected(evidence.error());
+  verify::MediaDigests digests(config);
+  evidence->get_media_digest = [&](MediaPosition position) { return digests.get_digest(position); };
+
+  Verifier verifier(std::move(*evidence));
+  const auto performance = options.performance ? verifier.select_performance(*options.performance)
+                                               : RecordedPerformance();
+  if (!performance) return tl::unexpected(performance.error());
+  const auto handle_tick = [&](const RecordedTick& recorded, bool first_of_sink_run) {
+    if (first_of_sink_run) verifier.begin_sink_run();
+    verifier.check_tick(recorded.tick, recorded.dropped_count);
+    if (options.observe_tick && performance->contains(recorded.tick.tick)) {
+      options.observe_tick(recorded.tick);
+    }
+  };
+  DamageList frame_damage;
+  if (const auto result = read_frame_logs(config, handle_tick, frame_damage); !result) {
+    return tl::unexpected(result.error());
+  }
+  if (const auto& error = digests.get_error()) return tl::unexpected(*error);
+  if (count_frame_log_bytes(config) != initial_byte_count) {
+    return make_error("the sink of {} is still recording; stop the cluster first",
+                      config.directory.string());
+  }
+
+  VerificationReport report = verifier.finish_report();
+  if (options.observe_request) verifier.visit_requests(options.observe_request);
+  for (const auto& message : frame_damage) {
+    report.add_violation(Check::kDamagedRecording, "{}", message);
+  }
+  // A damaged cue log breaks a promise only if the other logs are no majority.
+  report.warnings.insert(report.warnings.begin(), log_damage.begin(), log_damage.end());
+  if (const auto& sink = config.get_node(config.rig.get_sink());
+      read_last_rotated_part(sink.data_directory)) {
+    report.warnings.emplace_back(
+        "the oldest frame logs were removed to keep within frame_log_budget_mb, so their ticks are "
+        "not checked");
+  }
+  return report;
+}
+
+}  // namespace cuelock

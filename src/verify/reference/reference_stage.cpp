@@ -1,0 +1,179 @@
+#include "verify/reference/reference_stage.h"
+
+namespace cuelock::verify {
+
+void ReferenceStage::visit_layers(const auto& visit_layer) {
+  for (Layers& layers : surfaces_) std::ranges::for_each(layers, visit_layer);
+  for (Sequence& sequence : sequences_) {
+    if (sequence.followed) visit_layer(sequence.followed->layer);
+  }
+}
+
+void ReferenceStage::execute_actions(const std::vector<Action>& actions, ShowFrame frame,
+                                     bool affects_follows) {
+  for (const Action& action : actions) {
+    if (action.type == ActionType::kPlay && media_.get_frame_count(action.asset) == 0) continue;
+    for (const SurfaceId surface : action.surfaces.to_vector()) {
+      surfaces_.at(surface.value).at(action.layer).execute_action(action, frame, media_);
+    }
+    if (!affects_follows) continue;
+    detach_ended_follows(frame);
+    for (Sequence& sequence : sequences_) {
+      auto& followed = sequence.followed;
+      if (!followed || !followed->is_addressed(action.surfaces, action.layer)) continue;
+      followed->layer.execute_action(action, frame, media_);
+      if (action.type == ActionType::kPlay) followed->layer.remove_clip();
+    }
+    update_follows();
+  }
+}
+
+void ReferenceStage::switch_media(const MediaSwitch& media, ShowFrame frame) {
+  detach_ended_follows(frame);
+  visit_layers([&](ReferenceLayer& layer) { layer.switch_media(media, frame); });
+  media_ = media;
+  update_follows();
+}
+
+void ReferenceStage::execute_operation(const ResolvedOperation& operation, LogIndex log_index,
+                                       ShowFrame frame) {
+  using enum TransportVerb;
+  const auto& anchor = operation.anchor;
+  if (anchor && anchor->type == AnchorType::kUpdate) {
+    update_timecode_sequence(operation, *anchor, frame);
+    return;
+  }
+  detach_ended_follows(frame);
+  end_sequences(operation);
+  const ShowFrame origin = anchor ? anchor->origin_frame : frame;
+  for (const RestoredLayer& restored : operation.layers) restore_layer(restored, origin);
+  if (operation.verb == kPause || operation.verb == kResume) {
+    set_suspended(operation.verb == kPause, frame);
+  } else if (operation.verb == kStop || operation.verb == kPanic) {
+    visit_layers([](ReferenceLayer& layer) { layer.remove_clip(); });
+  }
+  update_follows();
+  if (anchor ? anchor->type == AnchorType::kStart : !operation.steps.empty()) {
+    sequences_.push_back({log_index, &operation, origin, frame});
+    for (const Step& step : operation.steps) sequences_.back().steps.push_back(&step);
+  }
+}
+
+std::optional<DueStep> ReferenceStage::find_next_step() const {
+  std::optional<DueStep> next;
+  for (const Sequence& sequence : sequences_) {
+    if (sequence.steps.empty() || !sequence.origin || sequence.suspension_frame) continue;
+    const Step* step = sequence.steps.front();
+    const auto frame = std::max(*sequence.origin + step->offset_frames, sequence.changed_frame);
+    if (!next || std::tie(frame, sequence.log_index) < std::tie(next->frame, next->log_index)) {
+      next = {frame, sequence.log_index, sequence.operation, step};
+    }
+  }
+  return next;
+}
+
+std::vector<Action> ReferenceStage::execute_step(const DueStep& due) {
+  const auto find_sequence = [&] {
+    return std::ranges::find(sequences_, due.operation, &Sequence::operation);
+  };
+  std::vector<Action> actions = due.step->actions;
+  if (const Sequence& sequence = *find_sequence(); !sequence.is_chain() && sequence.origin) {
+    for (Action& action : actions) {
+      if (action.type != ActionType::kPlay && action.type != ActionType::kSeek) continue;
+      action.position_frames += due.frame - (*sequence.origin + due.step->offset_frames);
+    }
+  }
+  execute_actions(actions, due.frame, true);
+
+  const auto sequence = find_sequence();
+  sequence->last_offset = due.step->offset_frames;
+  sequence->steps.pop_front();
+  if (sequence->is_chain() && sequence->steps.empty()) {
+    sequences_.erase(sequence);
+  } else if (const auto& address = due.step->followed_layer) {
+    FollowedLayer& followed = sequence->followed.emplace(*address);
+    for (const Action& action : actions) {
+      if (!followed.is_addressed(action.surfaces, action.layer)) continue;
+      followed.layer.execute_action(action, due.frame, media_);
+    }
+    update_follows();
+  }
+  return actions;
+}
+
+void ReferenceStage::end_sequences(const ResolvedOperation& operation) {
+  std::erase_if(sequences_, [&](const Sequence& sequence) {
+    const bool in_list = sequence.operation->list == operation.list;
+    if (operation.anchor) {
+      return in_list && (operation.anchor->type != AnchorType::kStop || !sequence.is_chain());
+    }
+    switch (operation.verb) {
+      case TransportVerb::kGoto:
+      case TransportVerb::kBack:
+        return sequence.is_chain() && in_list;
+      case TransportVerb::kStopCue:
+        return sequence.is_chain() && in_list &&
+               sequence.operation->cue_number == operation.cue_number;
+      case TransportVerb::kStop:
+        return sequence.is_chain();
+      case TransportVerb::kPause:
+      case TransportVerb::kDisarmChase:
+        return !sequence.is_chain();
+      default:
+        return operation.verb == TransportVerb::kPanic;
+    }
+  });
+}
+
+void ReferenceStage::restore_layer(const RestoredLayer& restored, ShowFrame origin) {
+  for (const SurfaceId surface : restored.surfaces.to_vector()) {
+    surfaces_.at(surface.value).at(restored.layer).restore_state(restored.state, origin, media_);
+  }
+  std::erase_if(sequences_, [&](const Sequence& sequence) {
+    return sequence.followed && sequence.followed->is_addressed(restored.surfaces, restored.layer);
+  });
+}
+
+void ReferenceStage::set_suspended(bool suspended, ShowFrame frame) {
+  visit_layers([&](ReferenceLayer& layer) { layer.set_suspended(suspended, frame); });
+  for (Sequence& sequence : sequences_) {
+    const ShowFrame suspension_frame = sequence.suspension_frame.value_or(frame);
+    if (suspended) {
+      sequence.suspension_frame = suspension_frame;
+      continue;
+    }
+    if (sequence.origin) sequence.origin = *sequence.origin + (frame - suspension_frame);
+    sequence.suspension_frame.reset();
+  }
+}
+
+void ReferenceStage::update_timecode_sequence(const ResolvedOperation& operation,
+                                              const Anchor& anchor, ShowFrame frame) {
+  for (Sequence& sequence : sequences_) {
+    if (sequence.is_chain() || sequence.operation->list != operation.list) continue;
+    sequence.origin = anchor.origin_frame;
+    sequence.changed_frame = frame;
+    std::erase_if(sequence.steps,
+                  [&](const Step* step) { return step->offset_frames >= anchor.first_offset; });
+    for (const Step& step : operation.steps) {
+      if (step.offset_frames > sequence.last_offset) sequence.steps.push_back(&step);
+    }
+  }
+}
+
+void ReferenceStage::detach_ended_follows(ShowFrame frame) {
+  for (Sequence& sequence : sequences_) {
+    if (sequence.origin && *sequence.origin <= frame) sequence.followed.reset();
+  }
+}
+
+void ReferenceStage::update_follows() {
+  std::erase_if(sequences_, [](const Sequence& sequence) {
+    return sequence.followed && sequence.followed->layer.empty();
+  });
+  for (Sequence& sequence : sequences_) {
+    if (sequence.followed) sequence.origin = sequence.followed->layer.find_end_frame();
+  }
+}
+
+}  // namespace cuelock::verify
