@@ -13,7 +13,7 @@
 namespace cuelock {
 namespace {
 
-constexpr int kMaxDurationSeconds = 4h / 1s;
+constexpr int kMaxDemoSeconds = 4h / 1s;
 
 struct DemoArguments {
   RehearsalOptions rehearsal{.strict = true};
@@ -91,7 +91,7 @@ void add_demo_command(CLI::App& program) {
       .add_option("--duration", arguments->duration_seconds,
                   "Length of the show in seconds; its faults take about 6 s in any case")
       ->capture_default_str()
-      ->check(CLI::Range(1, kMaxDurationSeconds));
+      ->check(CLI::Range(1, kMaxDemoSeconds));
   command.add_flag("--stay", arguments->stay,
                    "After the report, restart the cluster for the operator console until Ctrl-C");
   add_rehearsal_options(command, arguments->rehearsal);
