@@ -1,4 +1,4 @@
-"""Cluster directories that earlier versions wrote still open, with their whole history."""
+"""The files of earlier versions still open, and cluster directories keep their whole history."""
 
 import json
 import signal
@@ -10,7 +10,8 @@ import pytest
 from harness.cluster import run_cuelock
 from test_commands import start_cuelock
 
-ARCHIVES = sorted(Path(__file__).with_name("fixtures").glob("*.tar.xz"))
+FIXTURES = Path(__file__).with_name("fixtures")
+ARCHIVES = sorted(FIXTURES.glob("*.tar.xz"))
 
 
 @pytest.mark.parametrize("archive_path", ARCHIVES, ids=lambda path: path.name)
@@ -28,6 +29,10 @@ def test_earlier_cluster_directory_opens_and_continues(
     expected_frames = (directory / "frames.csv").read_text()
     assert run_cuelock("export", "frames", directory).stdout == expected_frames
 
+    # No staged file is present, so each listed version is damaged.
+    for path in directory.glob("versions/*"):
+        assert path.name in run_cuelock("media", "verify", path.name, expected_status=1).stdout
+
     play = ["cue", "play", "asset-0", "--surfaces", "all", "--json", "--request-id"]
     with start_cuelock(directory.parent, "up", directory) as process:
         run_cuelock("status", "--wait", "ready")
@@ -40,3 +45,20 @@ def test_earlier_cluster_directory_opens_and_continues(
     *earlier_cues, new_cue = run_cuelock("export", "cues", directory).stdout.splitlines()
     assert earlier_cues == expected_cues.splitlines()
     assert json.loads(new_cue)["request_id"] == "second"
+
+
+def test_rig_file_of_version_1_keeps_its_meaning(tmp_path):
+    directory = tmp_path / "hosts/operator"
+    run_cuelock("rig", "generate", FIXTURES / "rig-1.toml", directory.parent)
+    nodes = json.loads(run_cuelock("nodes", directory, "--json").stdout)
+    addresses = {node["name"]: (node["host"], node["cluster_port"]) for node in nodes}
+    assert len(addresses) == 8
+    assert addresses["voter-2"] == ("192.0.2.13", 7809)
+    assert addresses["side-b"] == ("192.0.2.34", 7809)
+
+
+def test_show_file_of_version_1_is_valid(tmp_path):
+    run_cuelock("init", tmp_path, "--surfaces", 4, "--voters", 1, "--assets", 2)
+    result = run_cuelock("show", "check", FIXTURES / "show-1.toml", "--cluster", tmp_path, "--json")
+    expected = {"name": "Spring tour", "list_count": 2, "cue_count": 3, "action_count": 3}
+    assert json.loads(result.stdout) == expected
