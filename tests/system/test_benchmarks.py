@@ -29,6 +29,15 @@ def test_each_leader_fault_causes_an_election(cluster_directory, scenario):
     assert 0 < figures["burst_max_frames"] <= figures["max_frames"]
 
 
+@pytest.mark.parametrize(
+    "scenario, trial_count, cue_count",
+    [("go_protocols", 5, 2 * 4 * 5), ("primary_kill", 2, 2 * 60), ("show_load", 1, 20)],
+)
+def test_scenario_measures_every_cue(cluster_directory, scenario, trial_count, cue_count):
+    figures = run_scenario(cluster_directory, scenario, "--bursts", trial_count, "--show-cues", 100)
+    assert (figures["cues"], figures["unacked"]) == (cue_count, 0)
+
+
 def test_sustained_rate_sends_rate_times_duration(cluster_directory, media_parent):
     options = ["--rate", 1000, "--duration", 2, "--media-in", media_parent]
     figures = run_scenario(cluster_directory, "sustained_rate", *options)
