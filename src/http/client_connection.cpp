@@ -103,7 +103,9 @@ void ClientConnection::take_turn() {
   if (stream_.has_failed() || (is_finished && end_of_input_)) return close_connection();
   // Closing with unread input would reset the connection and could discard the last response.
   if (is_finished && !std::exchange(end_of_output_, true)) stream_.shut_down_output();
-  if (closing_ || stream_.is_in_handshake() || session_->requires_input()) {
+  // Only waits for the client are limited: loading a large show may take longer than the timeout.
+  if (closing_ ? !session_->owes_responses()
+               : stream_.is_in_handshake() || session_->requires_input()) {
     start_timer();
   } else {
     reset_timeout();

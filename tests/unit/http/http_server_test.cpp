@@ -256,6 +256,17 @@ TEST_F(HttpServerTest, TimesOutAPartialRequestButNotAnIdleConnection) {
   expect_acknowledgement(console);
 }
 
+TEST_F(HttpServerTest, AnswersTheLastRequestOfAConnectionAfterTheReceiveTimeout) {
+  options.receive_timeout = 50ms;
+  auto console = open_connection();
+  console.send_bytes(format_header("POST /v1/go", "operator", "Connection: close\r\n"));
+  const auto attempts = wait_for_attempts(1);
+  auto stalled = open_connection();
+  expect_refusal(stalled, format_post_header(10), 408, "receive_timeout");
+  server->deliver_replies({{attempts.at(0).id, make_acknowledgement()}});
+  EXPECT_EQ(console.read_response().status, 200);
+}
+
 TEST_F(HttpServerTest, EvictsTheLeastRecentlyUsedConnectionOfTheSameAccessLevel) {
   options.max_connection_count = 2;
   auto console = open_connection();
