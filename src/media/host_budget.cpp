@@ -1,11 +1,5 @@
 #include "media/host_budget.h"
 
-#include <fcntl.h>
-#include <sys/mman.h>
-
-#include "system/files.h"
-#include "system/system_call.h"
-
 namespace cuelock {
 namespace {
 
@@ -17,22 +11,8 @@ Duration read_wall_clock() {
 
 }  // namespace
 
-HostBudget::HostBudget(const std::filesystem::path& path) {
-  const auto file = open_file(path, O_RDWR | O_CREAT | O_NOFOLLOW, kPrivateFileMode);
-  check_system_call(::fallocate(file.get(), 0, 0, sizeof(Schedules)),
-                    "cannot allocate " + path.string());
-  void* const mapping = ::mmap(nullptr, sizeof(Schedules), PROT_READ | PROT_WRITE,
-                               MAP_SHARED | MAP_POPULATE, file.get(), 0);
-  check_system_call(mapping == MAP_FAILED ? -1 : 0, "mmap");
-  schedules_ = static_cast<Schedules*>(mapping);
-}
-
-HostBudget::~HostBudget() {
-  ::munmap(schedules_, sizeof(Schedules));
-}
-
 void HostBudget::report_latency(Duration latency) const {
-  if (latency > kSlowLatency) schedules_->pause_end = read_wall_clock() + kPauseDuration;
+  if (latency > kSlowLatency) get_schedules().pause_end = read_wall_clock() + kPauseDuration;
 }
 
 Duration RateLimiter::get_remaining_pause(Duration now) const {

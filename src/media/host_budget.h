@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "media/background.h"
+#include "system/shared_mapping.h"
 
 namespace cuelock {
 
@@ -30,17 +31,16 @@ class HostBudget {
   };
 
   /// Maps `path`, which it creates if needed. Throws std::system_error.
-  explicit HostBudget(const std::filesystem::path& path);
-  HostBudget(const HostBudget&) = delete;
-  HostBudget& operator=(const HostBudget&) = delete;
-  ~HostBudget();
+  explicit HostBudget(const std::filesystem::path& path) : mapping_(path, sizeof(Schedules)) {}
 
   /// Reports the duration of a foreground operation. Never blocks.
   void report_latency(Duration latency) const;
-  [[nodiscard]] Schedules& get_schedules() const { return *schedules_; }
+  [[nodiscard]] Schedules& get_schedules() const {
+    return *static_cast<Schedules*>(mapping_.get_address());
+  }
 
  private:
-  Schedules* schedules_ = nullptr;
+  SharedMapping mapping_;
 };
 
 /// Gives each operation the next free interval of a schedule. Thread-safe.

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "model/disk.h"
-#include "system/file_descriptor.h"
+#include "system/shared_mapping.h"
 
 namespace cuelock {
 
@@ -14,9 +14,6 @@ class MarkerFile {
   /// Creates a missing file and locks it. Throws std::system_error if that fails, in particular
   /// while another process runs the same node.
   explicit MarkerFile(const std::filesystem::path& path);
-  MarkerFile(const MarkerFile&) = delete;
-  MarkerFile& operator=(const MarkerFile&) = delete;
-  ~MarkerFile();
 
   [[nodiscard]] std::optional<Marker> read_marker() const;
   void write_marker(const std::optional<Marker>& marker);
@@ -24,8 +21,8 @@ class MarkerFile {
  private:
   struct Content;
 
-  FileDescriptor file_;
-  Content* content_ = nullptr;
+  SharedMapping mapping_;
+  Content* content_;
 };
 
 }  // namespace cuelock

@@ -27,6 +27,12 @@ TEST_F(HostBudgetTest, SharesOneRateAndSavesNoCredit) {
   EXPECT_EQ(make_limiter(first).reserve_bytes(500, 2h), 500ms);
 }
 
+TEST_F(HostBudgetTest, RefusesAFileOfAnotherUser) {
+  const auto path = directory.get_path() / "budget";
+  if (::chown(path.c_str(), ::geteuid() + 1, ::getegid()) != 0) GTEST_SKIP() << "needs CAP_CHOWN";
+  EXPECT_THROW(HostBudget{path}, std::system_error);
+}
+
 TEST_F(HostBudgetTest, PausesThrottledReadersAfterASlowOperation) {
   first.report_latency(HostBudget::kSlowLatency);
   EXPECT_EQ(second.get_schedules().pause_end.load(), 0s);
