@@ -1,12 +1,12 @@
 #include "adapter/socket.h"
 
-#include <fmt/core.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
 #include <array>
 
 #include "system/clock.h"
+#include "system/socket.h"
 #include "system/system_call.h"
 
 namespace cuelock {
@@ -20,29 +20,18 @@ SocketAddress from_native_address(const sockaddr_in& address) {
   return {Ipv4Address(ntohl(address.sin_addr.s_addr)), ntohs(address.sin_port)};
 }
 
-void enable_option(int socket, int level, int name) {
-  const int enabled = 1;
-  check_system_call(::setsockopt(socket, level, name, &enabled, sizeof enabled), "setsockopt");
-}
-
 }  // namespace
 
 Socket::Socket(int type, SocketAddress address)
-    : descriptor_(
-          check_system_call(::socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")),
-      last_arrival_(read_monotonic_clock()) {
+    : descriptor_(open_socket(type)), last_arrival_(read_monotonic_clock()) {
   const bool is_stream = type == SOCK_STREAM;
   const int socket = descriptor_.get();
   // Other programs on this machine may listen to Art-Net too. Connections inherit these options.
-  enable_option(socket, SOL_SOCKET, SO_REUSEADDR);
-  if (is_stream) enable_option(socket, IPPROTO_TCP, TCP_NODELAY);
+  set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (is_stream) set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   enable_receive_timestamps(socket);
-  const auto operation = fmt::format("cannot listen on {} {}:{}", is_stream ? "TCP" : "UDP",
-                                     format_ipv4_address(address.host), address.port);
-  const auto native = to_native_address(address);
-  check_system_call(::bind(socket, reinterpret_cast<const sockaddr*>(&native), sizeof native),
-                    operation);
-  if (is_stream) check_system_call(::listen(socket, SOMAXCONN), operation);
+  bind_socket(socket, to_native_address(address));
+  if (is_stream) check_system_call(::listen(socket, SOMAXCONN), "listen");
 }
 
 std::optional<std::pair<Socket, SocketAddress>> Socket::accept_connection() {
@@ -56,17 +45,8 @@ std::optional<std::pair<Socket, SocketAddress>> Socket::accept_connection() {
 
 std::optional<ReceivedBytes> Socket::receive_bytes(std::span<char> buffer) {
   sockaddr_in sender{};
-  iovec vector{buffer.data(), buffer.size()};
-  alignas(cmsghdr) std::array<char, kTimestampControlBytes> control{};
-  msghdr message{.msg_name = &sender,
-                 .msg_namelen = sizeof sender,
-                 .msg_iov = &vector,
-                 .msg_iovlen = 1,
-                 .msg_control = control.data(),
-                 .msg_controllen = control.size()};
-  const auto byte_count = ::recvmsg(descriptor_.get(), &message, 0);
+  const auto byte_count = receive_with_timestamp(descriptor_.get(), buffer, last_arrival_, &sender);
   if (byte_count < 0) return errno == EAGAIN ? std::nullopt : std::optional(ReceivedBytes());
-  last_arrival_ = get_arrival_time(message, last_arrival_);
   return ReceivedBytes{std::string_view(buffer.data(), byte_count), last_arrival_,
                        from_native_address(sender)};
 }

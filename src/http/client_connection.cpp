@@ -12,7 +12,7 @@
 #include <boost/asio/post.hpp>
 
 #include "http/http_session.h"
-#include "system/clock.h"
+#include "system/socket.h"
 
 namespace cuelock {
 
@@ -115,15 +115,9 @@ void ClientConnection::take_turn() {
 }
 
 void ClientConnection::receive_input() {
-  alignas(cmsghdr) std::array<char, kTimestampControlBytes> control{};
-  iovec buffer{context_.receive_buffer.data(), context_.receive_buffer.size()};
-  msghdr message{.msg_iov = &buffer,
-                 .msg_iovlen = 1,
-                 .msg_control = control.data(),
-                 .msg_controllen = control.size()};
-  const auto byte_count = ::recvmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
+  const auto byte_count =
+      receive_with_timestamp(socket_.native_handle(), context_.receive_buffer, caller_.arrival);
   if (byte_count > 0) {
-    caller_.arrival = get_arrival_time(message, caller_.arrival);
     consume_input({context_.receive_buffer.data(), static_cast<std::size_t>(byte_count)});
     if (stream_.is_in_handshake()) request_turn();
   } else if (byte_count == 0) {

@@ -1,16 +1,14 @@
 #include "runtime/udp_socket.h"
 
-#include <arpa/inet.h>
-#include <fmt/core.h>
 #include <linux/errqueue.h>
 #include <netinet/udp.h>
-#include <sys/socket.h>
 
 #include <array>
+#include <cerrno>
 #include <cstring>
 
 #include "system/clock.h"
-#include "system/system_call.h"
+#include "system/socket.h"
 
 namespace cuelock {
 namespace {
@@ -18,18 +16,6 @@ namespace {
 constexpr std::size_t kBatchSize = 8;
 constexpr std::size_t kMaxUdpPayloadBytes = 65507;
 constexpr std::size_t kSocketBufferBytes = 8U << 20U;
-
-template <typename Value>
-std::optional<Value> find_control_value(msghdr& packet, int level, int type) {
-  for (auto* control = CMSG_FIRSTHDR(&packet); control != nullptr;
-       control = CMSG_NXTHDR(&packet, control)) {
-    if (control->cmsg_level != level || control->cmsg_type != type) continue;
-    Value value{};
-    std::memcpy(&value, CMSG_DATA(control), sizeof value);
-    return value;
-  }
-  return std::nullopt;
-}
 
 }  // namespace
 
@@ -44,8 +30,7 @@ struct UdpSocket::ReceiveBuffers {
 };
 
 UdpSocket::UdpSocket(const sockaddr_in& address, std::size_t segment_bytes)
-    : socket_(check_system_call(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                                "socket")),
+    : socket_(open_socket(SOCK_DGRAM)),
       segment_bytes_(segment_bytes),
       max_packet_bytes_(kMaxUdpPayloadBytes / segment_bytes * segment_bytes),
       buffers_(std::make_unique_for_overwrite<ReceiveBuffers>()),
@@ -57,13 +42,7 @@ UdpSocket::UdpSocket(const sockaddr_in& address, std::size_t segment_bytes)
   for (const int name : {SO_RCVBUF, SO_SNDBUF, SO_RCVBUFFORCE, SO_SNDBUFFORCE}) {
     set_option(SOL_SOCKET, name, kSocketBufferBytes);
   }
-  std::array<char, INET_ADDRSTRLEN> host{};
-  const auto operation = fmt::format(
-      "cannot bind UDP {}:{}", ::inet_ntop(AF_INET, &address.sin_addr, host.data(), host.size()),
-      ntohs(address.sin_port));
-  check_system_call(
-      ::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
-      operation);
+  bind_socket(socket_.get(), address);
 }
 
 UdpSocket::~UdpSocket() = default;

@@ -4,8 +4,7 @@
 
 #include <cstring>
 
-#include "system/file_descriptor.h"
-#include "system/system_call.h"
+#include "system/socket.h"
 
 namespace cuelock {
 
@@ -23,8 +22,7 @@ Result<sockaddr_in> resolve_address(const std::string& host, std::uint16_t port)
 }
 
 bool is_local_address(in_addr address) {
-  const FileDescriptor socket(
-      check_system_call(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  const auto socket = open_socket(SOCK_DGRAM);
   const sockaddr_in endpoint{.sin_family = AF_INET, .sin_port = 0, .sin_addr = address};
   return ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&endpoint), sizeof(endpoint)) == 0;
 }

@@ -1,9 +1,8 @@
 #include "system/clock.h"
 
 #include <algorithm>
-#include <cstring>
-#include <optional>
 
+#include "system/socket.h"
 #include "system/system_call.h"
 
 namespace cuelock {
@@ -38,17 +37,6 @@ ClockReadings read_both_clocks() {
   return readings;
 }
 
-std::optional<Duration> find_timestamp(msghdr message) {
-  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
-       control = CMSG_NXTHDR(&message, control)) {
-    if (control->cmsg_level != SOL_SOCKET || control->cmsg_type != SCM_TIMESTAMPNS) continue;
-    timespec timestamp{};
-    std::memcpy(&timestamp, CMSG_DATA(control), sizeof(timestamp));
-    return to_duration(timestamp);
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 LocalTime read_monotonic_clock() {
@@ -65,14 +53,13 @@ timespec to_timespec(Duration duration) {
 }
 
 void enable_receive_timestamps(int socket) {
-  const int enabled = 1;
-  check_system_call(::setsockopt(socket, SOL_SOCKET, SO_TIMESTAMPNS, &enabled, sizeof(enabled)),
-                    "setsockopt SO_TIMESTAMPNS");
+  set_socket_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
 }
 
 LocalTime get_arrival_time(const msghdr& message, LocalTime earliest) {
   const auto [realtime, now] = read_both_clocks();
-  const Duration age = realtime - find_timestamp(message).value_or(realtime);
+  const auto timestamp = find_control_value<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS);
+  const Duration age = timestamp ? realtime - to_duration(*timestamp) : Duration();
   return std::min(std::max(now - age, earliest), now);
 }
 

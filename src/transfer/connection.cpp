@@ -7,6 +7,7 @@
 
 #include "base/invariant.h"
 #include "system/clock.h"
+#include "system/socket.h"
 #include "system/system_call.h"
 
 namespace cuelock {
@@ -27,23 +28,15 @@ Proof compute_proof(const ClusterKey& key, bool is_server, const Challenge& prov
   return proof;
 }
 
-void set_socket_option(const FileDescriptor& socket, int level, int name, int value) {
-  check_system_call(::setsockopt(socket.get(), level, name, &value, sizeof(value)), "setsockopt");
-}
-
 }  // namespace
 
 FileDescriptor bind_tcp_socket(const sockaddr_in& address) {
-  FileDescriptor socket(check_system_call(
-      ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "socket"));
+  auto socket = open_socket(SOCK_STREAM);
   // Accepted sockets inherit these options.
-  set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_socket_option(socket, IPPROTO_IP, IP_TOS, IPTOS_CLASS_CS1);
-  const std::string operation = fmt::format("cannot bind TCP port {}", ntohs(address.sin_port));
-  check_system_call(
-      ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
-      operation);
+  set_socket_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  set_socket_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  set_socket_option(socket.get(), IPPROTO_IP, IP_TOS, IPTOS_CLASS_CS1);
+  bind_socket(socket.get(), address);
   return socket;
 }
 

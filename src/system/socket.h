@@ -1,0 +1,40 @@
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <cstring>
+#include <optional>
+#include <span>
+
+#include "base/time.h"
+#include "system/file_descriptor.h"
+
+namespace cuelock {
+
+// These three throw std::system_error.
+
+/// A non-blocking IPv4 socket. `type` is SOCK_DGRAM or SOCK_STREAM.
+[[nodiscard]] FileDescriptor open_socket(int type);
+void set_socket_option(int socket, int level, int name, int value);
+void bind_socket(int socket, const sockaddr_in& address);
+
+/// recvmsg(2) without blocking. If it returns bytes, it advances `last_arrival` to their kernel
+/// timestamp. `sender` may be null.
+ssize_t receive_with_timestamp(int socket, std::span<char> buffer, LocalTime& last_arrival,
+                               sockaddr_in* sender = nullptr);
+
+/// The ancillary data of `packet` that has `level` and `type`.
+template <typename Value>
+std::optional<Value> find_control_value(msghdr packet, int level, int type) {
+  for (auto* control = CMSG_FIRSTHDR(&packet); control != nullptr;
+       control = CMSG_NXTHDR(&packet, control)) {
+    if (control->cmsg_level != level || control->cmsg_type != type) continue;
+    Value value{};
+    std::memcpy(&value, CMSG_DATA(control), sizeof value);
+    return value;
+  }
+  return std::nullopt;
+}
+
+}  // namespace cuelock
