@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "control/control_hub.h"
-#include "media/background.h"
+#include "system/notifier.h"
 
 namespace cuelock {
 

@@ -6,6 +6,7 @@
 
 #include "api/json_reader.h"
 #include "base/invariant.h"
+#include "parsing/unicode.h"
 
 namespace cuelock {
 namespace {

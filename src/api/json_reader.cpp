@@ -5,12 +5,12 @@
 #include <algorithm>
 #include <boost/json/parser.hpp>
 #include <boost/json/serialize.hpp>
-#include <boost/locale/encoding_utf.hpp>
+
+#include "parsing/unicode.h"
 
 namespace cuelock {
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::size_t kMaxQuotedBytes = 160;
 
 const boost::json::value kNull;
@@ -27,14 +27,6 @@ tl::unexpected<Error> make_syntax_error(std::string_view prefix, boost::json::er
 }
 
 }  // namespace
-
-std::string_view skip_byte_order_mark(std::string_view text) {
-  return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
-}
-
-std::string remove_invalid_utf8(std::string_view text) {
-  return boost::locale::conv::utf_to_utf<char>(text.data(), text.data() + text.size());
-}
 
 Result<boost::json::value> parse_json(std::string_view text, boost::json::storage_ptr storage) {
   text = skip_byte_order_mark(text);

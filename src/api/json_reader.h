@@ -15,10 +15,6 @@ namespace cuelock {
 /// An array of cues needs 5 levels.
 inline constexpr std::size_t kMaxJsonDepth = 16;
 
-[[nodiscard]] std::string_view skip_byte_order_mark(std::string_view text);
-/// Other protocols may put any bytes in a name, but JSON must be UTF-8.
-[[nodiscard]] std::string remove_invalid_utf8(std::string_view text);
-
 /// Parses one JSON document after an optional byte-order mark. An error names line and column.
 [[nodiscard]] Result<boost::json::value> parse_json(std::string_view text,
                                                     boost::json::storage_ptr storage = {});

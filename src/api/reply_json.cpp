@@ -9,6 +9,7 @@
 #include "api/json_reader.h"
 #include "api/surface_json.h"
 #include "base/invariant.h"
+#include "parsing/unicode.h"
 
 namespace cuelock {
 namespace {

@@ -2,6 +2,7 @@
 
 #include "api/reply_json.h"
 #include "api/surface_json.h"
+#include "parsing/unicode.h"
 
 namespace cuelock {
 namespace {

@@ -7,8 +7,8 @@
 #include "client/version_prefix.h"
 #include "config/endpoints.h"
 #include "config/media_versions.h"
-#include "media/background.h"
 #include "staging/check_media.h"
+#include "system/background_priority.h"
 
 namespace cuelock {
 namespace {

@@ -7,6 +7,7 @@
 #include <cctype>
 
 #include "base/invariant.h"
+#include "parsing/unicode.h"
 #include "system/files.h"
 
 namespace cuelock {
@@ -22,8 +23,7 @@ constexpr std::size_t kMaxSecretFileBytes = 1024;
 Result<std::string> read_secret(const std::filesystem::path& path) {
   auto text = read_file(path, kMaxSecretFileBytes);
   if (!text) return text;
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (text->starts_with(kByteOrderMark)) text->erase(0, kByteOrderMark.size());
+  *text = skip_byte_order_mark(*text);
   text->erase(text->find_last_not_of(" \t\r\n") + 1);
   const auto is_printable = [](unsigned char character) { return std::isgraph(character) != 0; };
   if (text->size() < kMinSecretBytes || !std::ranges::all_of(*text, is_printable)) {
@@ -109,13 +109,10 @@ std::vector<std::string_view> list_secret_files(DirectoryProfile profile) {
 }
 
 std::vector<std::string> list_exposed_secrets(const ClusterConfig& config) {
-  using std::filesystem::perms;
   std::vector<std::string> paths;
   for (const auto name : list_secret_files(config.profile)) {
     const auto path = config.directory / name;
-    if ((status(path).permissions() & (perms::group_all | perms::others_all)) != perms::none) {
-      paths.push_back(path);
-    }
+    if (is_accessible_to_others(path)) paths.push_back(path);
   }
   return paths;
 }

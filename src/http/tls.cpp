@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "base/invariant.h"
+#include "system/files.h"
 
 namespace cuelock {
 namespace {
@@ -38,8 +39,7 @@ std::shared_ptr<SSL_CTX> make_tls_context(const TlsFiles& files) {
   check_file(SSL_CTX_use_PrivateKey_file(context.get(), files.key.c_str(), SSL_FILETYPE_PEM), "key",
              files.key);
   check_file(SSL_CTX_check_private_key(context.get()), "key", files.key);
-  using std::filesystem::perms;
-  if ((status(files.key).permissions() & (perms::group_all | perms::others_all)) != perms::none) {
+  if (is_accessible_to_others(files.key)) {
     throw std::runtime_error(
         fmt::format("other users can access tls.key; run `chmod 600 {}`", files.key.string()));
   }

@@ -5,6 +5,7 @@
 
 #include "maintenance/host_datagram.h"
 #include "runtime/udp_socket.h"
+#include "system/background_priority.h"
 #include "wire/secure_channel.h"
 
 namespace cuelock {

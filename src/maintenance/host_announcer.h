@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "maintenance/local_endpoint.h"
-#include "media/background.h"
+#include "system/notifier.h"
 
 namespace cuelock {
 

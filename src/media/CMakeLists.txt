@@ -1,1 +1,1 @@
-cuelock_add_component(media DEPENDS cuelock_model cuelock_system PkgConfig::sodium spdlog::spdlog)
+cuelock_add_component(media DEPENDS cuelock_model cuelock_parsing PkgConfig::sodium spdlog::spdlog)

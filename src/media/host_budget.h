@@ -7,7 +7,7 @@
 #include <atomic>
 #include <filesystem>
 
-#include "media/background.h"
+#include "system/notifier.h"
 #include "system/shared_mapping.h"
 
 namespace cuelock {

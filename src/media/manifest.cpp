@@ -8,9 +8,9 @@
 
 #include <algorithm>
 #include <bit>
-#include <boost/locale/encoding_utf.hpp>
 
 #include "base/invariant.h"
+#include "parsing/unicode.h"
 
 namespace cuelock {
 
@@ -59,8 +59,7 @@ Result<> validate_asset_name(const std::string& name) {
   if (name.empty() || name.size() > kMaxAssetNameBytes) {
     return make_error("has {} bytes; it must have 1 to {}", name.size(), kMaxAssetNameBytes);
   }
-  // The conversion drops invalid sequences.
-  if (boost::locale::conv::utf_to_utf<char>(name) != name) return make_error("is not UTF-8");
+  if (remove_invalid_utf8(name) != name) return make_error("is not UTF-8");
   if (std::ranges::any_of(name, [](unsigned char byte) { return std::iscntrl(byte) != 0; })) {
     return make_error("contains a control character");
   }

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "media/background.h"
+#include "system/background_priority.h"
 #include "system/clock.h"
 
 namespace cuelock {

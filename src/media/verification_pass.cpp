@@ -1,5 +1,6 @@
 #include "media/verification_pass.h"
 
+#include "system/background_priority.h"
 #include "system/clock.h"
 
 namespace cuelock {

@@ -6,6 +6,8 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
 
+#include "parsing/unicode.h"
+
 namespace cuelock {
 namespace {
 
@@ -25,10 +27,9 @@ struct CsvRows {
 };
 
 CsvRows parse_csv_rows(std::string_view text, char delimiter) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   // CSV_REPALL_NL reports empty rows, but would count CR and LF as one row each.
-  const std::string input = boost::replace_all_copy(std::string(text), "\r\n", "\n");
+  const std::string input =
+      boost::replace_all_copy(std::string(skip_byte_order_mark(text)), "\r\n", "\n");
   csv_parser parser{};
   csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
   csv_set_delim(&parser, delimiter);

@@ -4,6 +4,7 @@
 #include <utf8proc.h>
 
 #include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
 #include <memory>
 
 namespace cuelock {
@@ -56,6 +57,15 @@ Result<std::string> decode_text(std::string_view bytes, std::string encoding) {
     return make_error("the text is not valid {}", encoding);
   }
   return text;
+}
+
+std::string_view skip_byte_order_mark(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
+
+std::string remove_invalid_utf8(std::string_view text) {
+  return boost::locale::conv::utf_to_utf<char>(text.data(), text.data() + text.size());
 }
 
 }  // namespace cuelock

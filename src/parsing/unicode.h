@@ -17,4 +17,8 @@ namespace cuelock {
 /// names the line.
 [[nodiscard]] Result<std::string> decode_text(std::string_view bytes, std::string encoding);
 
+[[nodiscard]] std::string_view skip_byte_order_mark(std::string_view text);
+/// Other protocols may put any bytes in a name, but JSON must be UTF-8.
+[[nodiscard]] std::string remove_invalid_utf8(std::string_view text);
+
 }  // namespace cuelock

@@ -68,4 +68,9 @@ void sync_parent_directory(const std::filesystem::path& path) {
   check_system_call(::fsync(directory.get()), "fsync");
 }
 
+bool is_accessible_to_others(const std::filesystem::path& path) {
+  using std::filesystem::perms;
+  return (status(path).permissions() & (perms::group_all | perms::others_all)) != perms::none;
+}
+
 }  // namespace cuelock

@@ -38,4 +38,7 @@ void write_at(const FileDescriptor& file, std::uint64_t offset, std::string_view
 /// Makes the directory entry of `path` durable. Throws std::system_error.
 void sync_parent_directory(const std::filesystem::path& path);
 
+/// Whether any user but the owner has a permission on `path`.
+[[nodiscard]] bool is_accessible_to_others(const std::filesystem::path& path);
+
 }  // namespace cuelock

@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 #include <sys/signalfd.h>
 
+#include <array>
 #include <csignal>
 
 #include "system/clock.h"
@@ -27,6 +28,12 @@ void Notifier::notify() const {
 bool Notifier::consume_notifications() {
   eventfd_t count = 0;
   return ::eventfd_read(descriptor_.get(), &count) == 0;
+}
+
+bool StopSignal::wait_for_events(int descriptor, std::int16_t events, Duration timeout) const {
+  std::array<pollfd, 2> entries{{{notifier_.get_descriptor(), POLLIN}, {descriptor, events}}};
+  const timespec limit = to_timespec(timeout);
+  return ::ppoll(entries.data(), entries.size(), &limit, nullptr) > 0 && entries[0].revents == 0;
 }
 
 TerminationSignal::TerminationSignal() {

@@ -23,6 +23,22 @@ class Notifier {
   FileDescriptor descriptor_;
 };
 
+/// Ends the waits of background threads, on timers and on sockets.
+class StopSignal {
+ public:
+  void request_stop() const { notifier_.notify(); }
+  /// Waits up to `timeout`, and returns whether a stop was requested.
+  [[nodiscard]] bool wait_for(Duration timeout) const {
+    return wait_until_readable(notifier_.get_descriptor(), timeout);
+  }
+  [[nodiscard]] bool is_requested() const { return wait_for(0s); }
+  /// Waits for poll(2) `events` on `descriptor`. Returns false on a timeout or a stop request.
+  [[nodiscard]] bool wait_for_events(int descriptor, std::int16_t events, Duration timeout) const;
+
+ private:
+  Notifier notifier_;
+};
+
 /// Turns SIGINT, SIGTERM and, unless it is ignored, SIGHUP into a readable descriptor. It blocks
 /// them for good in the calling thread and in later threads, so construct it before any thread.
 class TerminationSignal {

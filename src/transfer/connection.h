@@ -7,7 +7,7 @@
 #include <boost/endian/arithmetic.hpp>
 
 #include "config/cluster_config.h"
-#include "media/background.h"
+#include "system/notifier.h"
 
 namespace cuelock {
 

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "system/background_priority.h"
 #include "system/system_call.h"
 
 namespace cuelock {

@@ -3,6 +3,8 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include "system/background_priority.h"
+
 namespace cuelock {
 namespace {
 

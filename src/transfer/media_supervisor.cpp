@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "config/media_versions.h"
+#include "system/background_priority.h"
 #include "system/clock.h"
 
 namespace cuelock {

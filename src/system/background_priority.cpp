@@ -1,13 +1,11 @@
-#include "media/background.h"
+#include "system/background_priority.h"
 
-#include <poll.h>
 #include <pthread.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <array>
-
-#include "system/clock.h"
 
 namespace cuelock {
 
@@ -23,12 +21,6 @@ void enter_background(const char* thread_name, BackgroundPriority priority) {
   ::syscall(SYS_ioprio_set, kIoprioWhoProcess, 0, is_idle ? kIoprioIdle : kIoprioLowestBestEffort);
   ::setpriority(PRIO_PROCESS, ::gettid(), kNiceValue);
   ::sched_setscheduler(0, is_idle ? SCHED_IDLE : SCHED_OTHER, &parameters);
-}
-
-bool StopSignal::wait_for_events(int descriptor, std::int16_t events, Duration timeout) const {
-  std::array<pollfd, 2> entries{{{get_descriptor(), POLLIN}, {descriptor, events}}};
-  const timespec limit = to_timespec(timeout);
-  return ::ppoll(entries.data(), entries.size(), &limit, nullptr) > 0 && entries[0].revents == 0;
 }
 
 }  // namespace cuelock
