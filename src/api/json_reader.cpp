@@ -91,13 +91,6 @@ std::optional<std::int64_t> ObjectReader::read_optional_integer(std::string_view
   return read_integer(key);
 }
 
-double ObjectReader::read_number(std::string_view key) {
-  const auto& value = read_value(key);
-  if (value.is_number()) return value.to_number<double>();
-  reject_value(key, value, "a number");
-  return 0;
-}
-
 bool ObjectReader::read_boolean(std::string_view key) {
   const auto& value = read_value(key);
   if (value.is_bool()) return value.get_bool();

@@ -39,7 +39,6 @@ class ObjectReader {
   /// Accepts any number without a fraction, such as 3.0.
   std::int64_t read_integer(std::string_view key);
   std::optional<std::int64_t> read_optional_integer(std::string_view key);
-  double read_number(std::string_view key);
   bool read_boolean(std::string_view key);
   const boost::json::array& read_array(std::string_view key);
   const boost::json::value& read_value(std::string_view key);

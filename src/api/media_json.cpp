@@ -19,7 +19,8 @@ MediaVersion decode_version(ObjectReader& reader, std::string_view key,
 }
 
 MediaVersion read_nullable_version(ObjectReader& reader, std::string_view key) {
-  return reader.has_field(key) ? read_media_version(reader, key) : MediaVersion();
+  return reader.has_field(key) ? decode_version(reader, key, reader.read_value(key))
+                               : MediaVersion();
 }
 
 MediaPhase read_phase(ObjectReader& reader) {
@@ -64,10 +65,6 @@ Result<PlayerMedia> decode_player_media(const boost::json::value& json, const Na
 }
 
 }  // namespace
-
-MediaVersion read_media_version(ObjectReader& reader, std::string_view key) {
-  return decode_version(reader, key, reader.read_value(key));
-}
 
 double compute_progress(const MediaStatus& status) {
   if (status.total_bytes == 0) return 0;

@@ -6,8 +6,6 @@
 
 namespace cuelock {
 
-[[nodiscard]] MediaVersion read_media_version(ObjectReader& reader, std::string_view key);
-
 /// The verified fraction of the bytes, from 0 to 1.
 [[nodiscard]] double compute_progress(const MediaStatus& status);
 

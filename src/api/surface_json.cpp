@@ -23,14 +23,8 @@ boost::json::array encode_surfaces(std::span<const SurfaceId> surfaces, const Ri
 }
 
 SurfaceSet read_surfaces(ObjectReader& reader, std::string_view key, const NameIndex& names) {
-  const auto& json = reader.read_value(key);
-  if (!json.is_array()) {
-    if (json == "all") return names.get_rig().get_all_surfaces();
-    reader.reject_value(key, json, "an array of surface names or \"all\"");
-    return {};
-  }
   SurfaceSet surfaces;
-  for (std::size_t index = 0; const auto& name : json.get_array()) {
+  for (std::size_t index = 0; const auto& name : reader.read_array(key)) {
     const auto surface = name.is_string() ? names.find_surface(name.get_string()) : std::nullopt;
     if (!surface) {
       reader.reject_value(fmt::format("{}[{}]", key, index), name, "a surface of the cluster");

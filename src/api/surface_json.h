@@ -10,7 +10,7 @@ namespace cuelock {
 
 [[nodiscard]] boost::json::array encode_surfaces(std::span<const SurfaceId> surfaces,
                                                  const Rig& rig);
-/// Reads an array of surface names, or "all".
+/// Reads an array of surface names.
 [[nodiscard]] SurfaceSet read_surfaces(ObjectReader& reader, std::string_view key,
                                        const NameIndex& names);
 /// Surface names for a message. A long list is abbreviated.

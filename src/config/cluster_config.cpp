@@ -6,19 +6,8 @@
 #include "config/endpoints.h"
 #include "config/manifest_file.h"
 #include "config/secrets.h"
-#include "system/address.h"
 
 namespace cuelock {
-namespace {
-
-template <typename Id, typename Item>
-std::optional<Id> find_by_name(const std::vector<Item>& items, std::string_view name) {
-  const auto match = std::ranges::find(items, name, &Item::name);
-  if (match == items.end()) return std::nullopt;
-  return Id(match - items.begin());
-}
-
-}  // namespace
 
 std::string NodeConfig::get_http_url() const {
   return fmt::format("{}://{}:{}", uses_tls ? "https" : "http", host, http_port);
@@ -33,11 +22,11 @@ std::filesystem::path ClusterConfig::get_budget_path() const {
 }
 
 Result<std::vector<NodeId>> ClusterConfig::list_local_nodes() const {
+  const auto addresses = resolve_endpoints(*this);
+  if (!addresses) return tl::unexpected(addresses.error());
   std::vector<NodeId> local_nodes;
-  for (const NodeConfig& node : list_endpoints(*this)) {
-    const auto address = resolve_address(node.host, node.cluster_port);
-    if (!address) return make_error("{}: {}", node.name, address.error().message);
-    if (is_local_address(address->sin_addr)) local_nodes.push_back(node.id);
+  for (NodeId id; id.value < addresses->size(); ++id) {
+    if (is_local_address((*addresses)[id.value].sin_addr)) local_nodes.push_back(id);
   }
   if (local_nodes.empty()) {
     return make_error("no node in {} has a host that is an address of this machine",
@@ -47,15 +36,8 @@ Result<std::vector<NodeId>> ClusterConfig::list_local_nodes() const {
 }
 
 std::optional<NodeId> ClusterConfig::find_node(std::string_view name) const {
-  return find_by_name<NodeId>(nodes, name);
-}
-
-std::optional<SurfaceId> ClusterConfig::find_surface(std::string_view name) const {
-  return find_by_name<SurfaceId>(rig.surfaces, name);
-}
-
-std::optional<AssetId> ClusterConfig::find_asset(std::string_view name) const {
-  return find_by_name<AssetId>(rig.assets, name);
+  const auto match = std::ranges::find(nodes, name, &NodeConfig::name);
+  return match == nodes.end() ? std::nullopt : std::optional(NodeId(match - nodes.begin()));
 }
 
 std::string_view get_role_name(Role role) {

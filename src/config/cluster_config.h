@@ -106,8 +106,6 @@ struct ClusterConfig {
   /// The nodes and spares whose configured host is this machine. Resolving names may block.
   [[nodiscard]] Result<std::vector<NodeId>> list_local_nodes() const;
   [[nodiscard]] std::optional<NodeId> find_node(std::string_view name) const;
-  [[nodiscard]] std::optional<SurfaceId> find_surface(std::string_view name) const;
-  [[nodiscard]] std::optional<AssetId> find_asset(std::string_view name) const;
 };
 
 /// "voter", "sink" or "player".

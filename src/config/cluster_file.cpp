@@ -187,7 +187,7 @@ void read_settings(const TableReader& root, ClusterConfig& config) {
       kMegabyte * root.get_integer("frame_log_budget_mb", {1, kMaxFrameLogBudgetMegabytes},
                                    kDefaultFrameLogBudgetBytes / kMegabyte);
   config.cluster_id = root.get_name("cluster_id");
-  config.rig.frame_rate = root.get_frame_rate("frame_rate");
+  config.rig.frame_rate = root.parse_text("frame_rate", parse_frame_rate);
   config.rig.lead_frames = root.get_integer("lead_frames", {kMinLeadFrames, kMaxLeadFrames},
                                             get_default_lead_frames(config.rig.frame_rate));
   config.rig.render_window =

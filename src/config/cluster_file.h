@@ -39,7 +39,8 @@ void check_host_address(const TableReader& table, std::string_view key, const st
 void read_cluster_table(const TableReader& root, ClusterConfig& config);
 /// The result has no manifest, assets or secrets.
 [[nodiscard]] Result<ClusterConfig> read_cluster_file(const std::filesystem::path& directory);
-/// Writes the paths of the nodes as they are. Throws std::system_error.
+/// Omits `control`, `tls`, the frame log budget and the rates of single players. Writes the paths
+/// of the nodes as they are. Throws std::system_error.
 void write_cluster_file(const ClusterConfig& config);
 
 }  // namespace cuelock

@@ -25,7 +25,7 @@ MediaAsset read_asset(const TableReader& table) {
   if (asset.frame_count == 0) return asset;
   asset.size = table.get_integer("size", {1, kMaxMediaBytes});
   asset.source_frame_count = table.get_integer("source_frame_count", {1, kMaxFrameCount});
-  asset.source_frame_rate = table.get_frame_rate("source_frame_rate");
+  asset.source_frame_rate = table.parse_text("source_frame_rate", parse_frame_rate);
   return asset;
 }
 
@@ -59,7 +59,7 @@ Result<Manifest> read_manifest_file(const std::filesystem::path& directory) {
     root.reject_unknown_keys(
         {"version", "media_version", "chunk_table_hash", "frame_rate", "assets"});
     manifest = {read_assets(root), root.get_string("chunk_table_hash"),
-                root.get_frame_rate("frame_rate")};
+                root.parse_text("frame_rate", parse_frame_rate)};
     if (root.get_string("media_version") != format_media_version(manifest.compute_version())) {
       root.reject_key("media_version", "does not match this file, which was edited or is corrupt");
     }

@@ -67,6 +67,20 @@ Result<> read_secret_file(ClusterConfig& config, std::string_view name) {
   return read_secret(path).map([&](const std::string& text) { token = text; });
 }
 
+std::vector<std::string_view> list_secret_files(DirectoryProfile profile) {
+  switch (profile) {
+    case DirectoryProfile::kComplete:
+      return {kKeyFileName, kOperatorTokenFileName, kViewerTokenFileName};
+    case DirectoryProfile::kPlayer:
+      return {kKeyFileName};
+    case DirectoryProfile::kOperator:
+      return {kMaintenanceKeyFileName, kOperatorTokenFileName, kViewerTokenFileName};
+    case DirectoryProfile::kArchive:
+      break;
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string generate_random_hex(std::size_t byte_count) {
@@ -92,20 +106,6 @@ void write_secrets(const ClusterConfig& source, DirectoryProfile profile,
   for (const auto name : list_secret_files(profile)) {
     write_file(directory / name, secrets.at(name), kPrivateFileMode);
   }
-}
-
-std::vector<std::string_view> list_secret_files(DirectoryProfile profile) {
-  switch (profile) {
-    case DirectoryProfile::kComplete:
-      return {kKeyFileName, kOperatorTokenFileName, kViewerTokenFileName};
-    case DirectoryProfile::kPlayer:
-      return {kKeyFileName};
-    case DirectoryProfile::kOperator:
-      return {kMaintenanceKeyFileName, kOperatorTokenFileName, kViewerTokenFileName};
-    case DirectoryProfile::kArchive:
-      break;
-  }
-  return {};
 }
 
 std::vector<std::string> list_exposed_secrets(const ClusterConfig& config) {

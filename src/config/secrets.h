@@ -17,7 +17,6 @@ void generate_secrets(const std::filesystem::path& directory);
 void write_secrets(const ClusterConfig& source, DirectoryProfile profile,
                    const std::filesystem::path& directory);
 
-[[nodiscard]] std::vector<std::string_view> list_secret_files(DirectoryProfile profile);
 /// The paths of the secrets that other users than their owner may access.
 [[nodiscard]] std::vector<std::string> list_exposed_secrets(const ClusterConfig& config);
 

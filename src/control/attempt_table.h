@@ -3,7 +3,6 @@
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
-
 #include <span>
 
 #include "control/control_input.h"
@@ -11,7 +10,6 @@
 namespace cuelock {
 
 /// Requests that await a reply. Further ones are refused with kOverloaded.
-
 inline constexpr std::size_t kMaxPendingReplyCount = 50'000;
 
 /// Totals since the node started, over all protocols.

@@ -4,8 +4,7 @@
 //
 //   ControlHub hub(rig, node, options);
 //   HttpServer http(hub, http_options);  // Each adapter opens its sockets on hub.get_io_context().
-//   const ControlThread thread(hub);     // Declared last, so it stops before an adapter is
-//   destroyed.
+//   const ControlThread thread(hub);     // Last, so it stops before an adapter is destroyed.
 //
 // Every adapter runs on that one control thread, which has real-time priority. A handler must not
 // block, and must return after a bounded amount of input. Longer work belongs on a

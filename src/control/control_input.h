@@ -8,7 +8,6 @@
 #include "model/reply.h"
 #include "model/request.h"
 #include "model/timecode_reading.h"
-
 #include "wire/operation_codec.h"
 
 namespace cuelock {

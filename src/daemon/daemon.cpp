@@ -16,7 +16,6 @@
 #include "daemon/voter_host.h"
 #include "runtime/identity_file.h"
 #include "runtime/scheduling.h"
-#include "system/address.h"
 #include "system/clock.h"
 
 namespace cuelock {
@@ -106,19 +105,15 @@ Result<StopReason> run_endpoint(ClusterConfig config, const NodeConfig& endpoint
     return make_error("{} lacks the secrets of {}; use the directory of its host",
                       config.directory.string(), endpoint.name);
   }
-  std::vector<sockaddr_in> addresses;
-  for (const auto& peer : list_endpoints(config)) {
-    const auto address = resolve_address(peer.host, peer.cluster_port);
-    if (!address) return make_error("{}: {}", peer.name, address.error().message);
-    addresses.push_back(*address);
-  }
+  const auto addresses = resolve_endpoints(config);
+  if (!addresses) return tl::unexpected(addresses.error());
   const TerminationSignal termination;
   prefault_heap();
   start_logger(endpoint.name);
   const auto cores = list_allowed_cores();
   while (!termination.wait_for(0s)) {
     const ClusterConfig current = config;
-    const LocalEndpoint local{current, endpoint, addresses,
+    const LocalEndpoint local{current, endpoint, *addresses,
                               find_assigned_node(current, current.hosts, endpoint.id)};
     EventLoop loop(local, termination);
     if (const auto result = run_role(local, loop); !result) return tl::unexpected(result.error());

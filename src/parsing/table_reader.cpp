@@ -121,10 +121,6 @@ std::vector<std::string> TableReader::get_strings(std::string_view key) const {
   return strings;
 }
 
-FrameRate TableReader::get_frame_rate(std::string_view key) const {
-  return require_value(key, parse_frame_rate(get_text(key)));
-}
-
 TableReader TableReader::get_table(std::string_view key) const {
   return TableReader(get_node<toml::table>(key, "a table"), fmt::format("{}{}.", prefix_, key));
 }

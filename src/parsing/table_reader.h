@@ -10,7 +10,6 @@
 #include <string_view>
 #include <vector>
 
-#include "base/frame_rate.h"
 #include "base/result.h"
 
 namespace cuelock {
@@ -48,8 +47,6 @@ class TableReader {
   [[nodiscard]] std::string get_text(std::string_view key) const;
   /// One string, or an array of at least one.
   [[nodiscard]] std::vector<std::string> get_strings(std::string_view key) const;
-  /// A string or a number.
-  [[nodiscard]] FrameRate get_frame_rate(std::string_view key) const;
   [[nodiscard]] TableReader get_table(std::string_view key) const;
   /// An array of 1 to `max_count` tables.
   [[nodiscard]] std::vector<TableReader> get_tables(std::string_view key,

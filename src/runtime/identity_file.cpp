@@ -37,8 +37,8 @@ Result<> compare_settings(const std::string& stored, const std::string& configur
     if (stored_line == configured_line) continue;
     return make_error(
         "data directory {} was written with \"{}\", but this node has \"{}\". Restore "
-        "cluster.toml, "
-        "correct the node's data_directory, or create a new cluster with `cuelock init`.",
+        "cluster.toml, correct the node's data_directory, or create a new cluster with `cuelock "
+        "init`.",
         data_directory.string(), stored_line, configured_line);
   }
   return {};

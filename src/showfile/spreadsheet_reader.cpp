@@ -79,8 +79,7 @@ class SpreadsheetReader {
     if (integer_cell && !columns_.get_unit(kStart)) {
       integer_cell->reject_value(
           "integers may be seconds, frames or samples; export with the ruler in seconds, or name "
-          "the "
-          "column \"Start (s)\"");
+          "the column \"Start (s)\"");
     }
   }
 

@@ -35,8 +35,8 @@ TEST_F(InitializeClusterTest, CreatesTheRequestedRig) {
   EXPECT_EQ(config.nodes.size(), 8);
   EXPECT_EQ(config.find_node("surface-1-b"), config.rig.get_player(SurfaceId(1), 1));
   EXPECT_EQ(config.find_node("voter-3"), std::nullopt);
-  EXPECT_EQ(config.find_surface("surface-1"), SurfaceId(1));
-  EXPECT_EQ(config.find_asset("asset-1"), AssetId(1));
+  EXPECT_EQ(config.rig.surfaces.at(1).name, "surface-1");
+  EXPECT_EQ(config.rig.assets.at(1).name, "asset-1");
   EXPECT_EQ(config.rig.assets.at(1).frame_count, 701);
   for (const NodeConfig& node : config.nodes) {
     EXPECT_TRUE(fs::is_directory(node.data_directory));
