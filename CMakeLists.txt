@@ -16,7 +16,7 @@ include(cmake/components.cmake)
 # A component depends only on components listed before it.
 foreach(component
     base model wire timeline cuelist storage feed consensus clock sequencer voter player sink
-    system parsing showfile media config runtime staging transfer api control web http
+    system parsing showfile media config runtime staging transfer api control http
     adapter osc msc timecode
     maintenance daemon client deploy verify report rehearsal cli)
   add_subdirectory(src/${component})

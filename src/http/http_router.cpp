@@ -5,7 +5,7 @@
 
 #include <boost/beast/core/string.hpp>
 
-#include "web/web_files.h"
+#include "http/web_files.h"
 
 namespace cuelock {
 namespace {

@@ -1,4 +1,4 @@
-#include "web/web_files.h"
+#include "http/web_files.h"
 
 #include <fmt/core.h>
 
