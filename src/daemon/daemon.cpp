@@ -11,9 +11,9 @@
 #include <csignal>
 
 #include "daemon/event_loop.h"
-#include "daemon/player_host.h"
-#include "daemon/sink_host.h"
-#include "daemon/voter_host.h"
+#include "daemon/run_player.h"
+#include "daemon/run_sink.h"
+#include "daemon/run_voter.h"
 #include "runtime/identity_file.h"
 #include "runtime/scheduling.h"
 #include "system/clock.h"

@@ -42,18 +42,18 @@ EventLoop::EventLoop(const LocalEndpoint& endpoint, const TerminationSignal& ter
     : endpoint_(endpoint),
       termination_(termination),
       context_(make_context(endpoint)),
-      transport_(context_, endpoint.config.cluster_key, list_node_addresses(endpoint),
+      messenger_(context_, endpoint.config.cluster_key, list_node_addresses(endpoint),
                  std::bind_front(&EventLoop::handle_host_datagram, this)),
       maintenance_(endpoint, context_.incarnation, make_waker()) {}
 
 void EventLoop::run_steps(Node& node, const std::function<void()>& poll_node) {
   // No message is received between a change of the HostTable by the node and its enforcement.
   for (bool running = follow_hosts(); running; running = follow_hosts() && wait_for_input()) {
-    transport_.receive_messages(node);
-    if (has_probe_error_) transport_.receive_probe_error(node);
+    messenger_.receive_messages(node);
+    if (has_probe_error_) messenger_.receive_probe_error(node);
     context_.wake_time = kDistantFuture;
     poll_node();
-    transport_.send_messages();
+    messenger_.send_messages();
     log_events();
   }
 }
@@ -63,7 +63,7 @@ bool EventLoop::handle_host_datagram(std::string_view datagram) {
   // Messages for a node may reach an idle endpoint before or after its assignment.
   if (!content) return !endpoint_.node;
   if (const auto* probe = std::get_if<LinkProbe>(&*content)) {
-    transport_.send_datagram(probe->reply_address, datagram);
+    messenger_.send_datagram(probe->reply_address, datagram);
     return true;
   }
   const auto& assignment = std::get<HostAssignment>(*content);
@@ -76,7 +76,7 @@ bool EventLoop::follow_hosts() {
   const HostTable& hosts = context_.hosts;
   if (std::exchange(host_revision_, hosts.get_revision()) == hosts.get_revision()) return true;
   for (const HostAssignment& assignment : hosts.list_assignments()) {
-    transport_.move_node(assignment, endpoint_.get_node_address(hosts, assignment.node));
+    messenger_.move_node(assignment, endpoint_.get_node_address(hosts, assignment.node));
   }
   maintenance_.set_hosts(hosts);
   return find_assigned_node(endpoint_.config, hosts, endpoint_.settings.id) == endpoint_.node &&
@@ -84,14 +84,14 @@ bool EventLoop::follow_hosts() {
 }
 
 bool EventLoop::wait_for_input() {
-  std::array<pollfd, 4> descriptors{{{transport_.get_descriptor(), POLLIN},
+  std::array<pollfd, 4> descriptors{{{messenger_.get_descriptor(), POLLIN},
                                      {notifier_.get_descriptor(), POLLIN},
                                      {termination_.get_descriptor(), POLLIN},
-                                     {transport_.get_probe_descriptor()}}};
+                                     {messenger_.get_probe_descriptor()}}};
 
   // Deferred messages leave while there is nothing else to do.
   for (bool sending = true; sending;) {
-    sending = transport_.send_deferred();
+    sending = messenger_.send_deferred();
     const auto remaining = context_.wake_time - read_monotonic_clock();
     const auto timeout = to_timespec(sending ? Duration() : remaining);
     const int result = ::ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);

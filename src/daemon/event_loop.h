@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "daemon/transport.h"
+#include "daemon/messenger.h"
 #include "maintenance/maintenance_server.h"
 #include "system/notifier.h"
 
@@ -35,7 +35,7 @@ class EventLoop {
   const LocalEndpoint& endpoint_;
   const TerminationSignal& termination_;
   NodeContext context_;
-  Transport transport_;
+  Messenger messenger_;
   Notifier notifier_;
   bool has_probe_error_ = false;
   std::int64_t host_revision_ = 0;

@@ -64,7 +64,7 @@ void HostAnnouncer::send_assignments(const HostTable& hosts) const {
   for (const HostAssignment& assignment : assignments) {
     const std::string datagram = seal_host_datagram(endpoint_.config.cluster_key, assignment);
     for (const sockaddr_in& address : endpoint_.addresses) {
-      socket.send_train(get_deferred_address(address), datagram);
+      socket.send_batch(get_deferred_address(address), datagram);
     }
   }
 }

@@ -51,13 +51,13 @@ std::vector<std::optional<Duration>> exchange_probes(const ClusterKey& key, UdpS
       const bool is_urgent = probe.index / peers.size() % 2 == 0;
       const std::string datagram = seal_host_datagram(key, probe);
       send_times.push_back(read_monotonic_clock());
-      socket.send_train(is_urgent ? peer : get_deferred_address(peer), datagram);
+      socket.send_batch(is_urgent ? peer : get_deferred_address(peer), datagram);
       ++probe.index;
     }
     std::this_thread::sleep_for(kProbeInterval);
     const bool has_timed_out = probe.index == round_trips.size() &&
                                read_monotonic_clock() > send_times.back() + kReplyTimeout;
-    for (bool has_more = true; has_more;) has_more = socket.receive_batch(handle_reply);
+    for (bool has_more = true; has_more;) has_more = socket.receive_datagrams(handle_reply);
     if (has_timed_out) break;
   }
   return round_trips;

@@ -8,45 +8,46 @@ namespace {
 /// One Ethernet frame.
 constexpr std::size_t kMaxMscDatagramBytes = 1500;
 
-void handle_message(AdapterHost& host, const MscInputConfig& input, MscProfile profile,
-                    const MidiMessage& midi_message, const AdapterHost::CommandOrigin& origin) {
+void handle_message(AdapterContext& context, const MscInputConfig& input, MscProfile profile,
+                    const MidiMessage& midi_message, const AdapterContext::CommandOrigin& origin) {
   const auto message = decode_msc_message(midi_message);
   if (!message) return;
-  const auto& hub = host.get_hub();
+  const auto& hub = context.get_hub();
   const auto result =
       translate_msc_message(*message, input, profile, *hub.get_show(), hub.get_names())
           .and_then([&](ConsoleCommand command) {
-            return host.submit_command(std::move(command), origin);
+            return context.submit_command(std::move(command), origin);
           });
-  if (!result) host.report_ignored_input("MSC", origin.console, result.error().message);
+  if (!result) context.report_ignored_input("MSC", origin.console, result.error().message);
 }
 
-void handle_datagram(AdapterHost& host, const MscInputConfig& input, const ReceivedBytes& datagram,
-                     const std::string& sender_console) {
+void handle_datagram(AdapterContext& context, const MscInputConfig& input,
+                     const ReceivedBytes& datagram, const std::string& sender_console) {
   const auto& console = input.console.empty() ? sender_console : input.console;
   auto bytes = datagram.bytes;
   if (bytes.size() > kMaxMscDatagramBytes) {
-    return host.report_ignored_input(
+    return context.report_ignored_input(
         "MSC", console, fmt::format("a datagram may have at most {} bytes", kMaxMscDatagramBytes));
   }
   const auto profile = remove_grandma_header(bytes) ? MscProfile::kGrandMa : input.profile;
   for (const auto& message : MidiParser().parse_bytes(bytes))
-    handle_message(host, input, profile, message, {"msc", console, datagram.arrival});
+    handle_message(context, input, profile, message, {"msc", console, datagram.arrival});
 }
 
 }  // namespace
 
-void open_msc_inputs(AdapterHost& host) {
-  for (const auto& input : host.get_config().msc_inputs) {
-    if (input.endpoint.voter != host.get_hub().get_node()) continue;
+void open_msc_inputs(AdapterContext& context) {
+  for (const auto& input : context.get_config().msc_inputs) {
+    if (input.endpoint.voter != context.get_hub().get_node()) continue;
     if (input.endpoint.path.empty()) {
-      host.listen_for_datagrams(input.endpoint, [&](const auto& datagram, const auto& console) {
-        handle_datagram(host, input, datagram, console);
+      context.listen_for_datagrams(input.endpoint, [&](const auto& datagram, const auto& console) {
+        handle_datagram(context, input, datagram, console);
       });
     } else {
-      host.listen_for_midi(input.endpoint.path, [&](const MidiMessage& message, LocalTime arrival) {
-        handle_message(host, input, input.profile, message, {"msc", input.console, arrival});
-      });
+      context.listen_for_midi(
+          input.endpoint.path, [&](const MidiMessage& message, LocalTime arrival) {
+            handle_message(context, input, input.profile, message, {"msc", input.console, arrival});
+          });
     }
   }
 }

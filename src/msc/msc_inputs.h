@@ -1,11 +1,11 @@
 #pragma once
 
-#include "adapter/adapter_host.h"
+#include "adapter/adapter_context.h"
 
 namespace cuelock {
 
-/// Listens on the MSC inputs that are configured for the voter of `host`. Throws std::system_error
-/// if a port cannot be bound.
-void open_msc_inputs(AdapterHost& host);
+/// Listens on the MSC inputs that are configured for the voter of `context`. Throws
+/// std::system_error if a port cannot be bound.
+void open_msc_inputs(AdapterContext& context);
 
 }  // namespace cuelock

@@ -22,23 +22,24 @@ bool names_asset(const OscMessage& message) {
 
 }  // namespace
 
-OscServer::OscServer(AdapterHost& host, std::uint16_t port)
-    : host_(host),
-      udp_socket_(host.listen_for_datagrams({.port = port},
-                                            [this](const auto& datagram, const auto& console) {
-                                              handle_packet({console, datagram.sender},
-                                                            datagram.bytes, datagram.arrival);
-                                            })),
-      tcp_listener_(host, port, std::bind_front(&OscServer::handle_packet, this)) {}
+OscServer::OscServer(AdapterContext& context, std::uint16_t port)
+    : context_(context),
+      udp_socket_(context.listen_for_datagrams({.port = port},
+                                               [this](const auto& datagram, const auto& console) {
+                                                 handle_packet({console, datagram.sender},
+                                                               datagram.bytes, datagram.arrival);
+                                               })),
+      tcp_listener_(context, port, std::bind_front(&OscServer::handle_packet, this)) {}
 
 void OscServer::handle_packet(const OscPeer& peer, std::string_view packet, LocalTime arrival) {
   expire_sessions();
   if (auto* session = find_session(peer)) session->last_input_time = arrival;
   const auto messages = decode_osc_packet(packet);
-  if (!messages) return host_.report_ignored_input("OSC", peer.console, messages.error().message);
+  if (!messages)
+    return context_.report_ignored_input("OSC", peer.console, messages.error().message);
   auto translation = translate_messages(*messages, arrival);
   if (!translation && std::ranges::any_of(*messages, names_asset) &&
-      host_.get_hub().reload_media_names()) {
+      context_.get_hub().reload_media_names()) {
     translation = translate_messages(*messages, arrival);
   }
   if (!translation) return reject_input(peer, messages->front().address, translation.error());
@@ -48,18 +49,18 @@ void OscServer::handle_packet(const OscPeer& peer, std::string_view packet, Loca
 
 Result<OscTranslation> OscServer::translate_messages(const std::vector<OscMessage>& messages,
                                                      LocalTime arrival) {
-  const auto& hub = host_.get_hub();
+  const auto& hub = context_.get_hub();
   const auto wall_time = std::chrono::system_clock::now() - (read_monotonic_clock() - arrival);
   return translate_osc_messages(messages, *hub.get_show(), hub.get_names(), wall_time);
 }
 
 void OscServer::submit_batch(const OscPeer& peer, OscBatch batch, LocalTime arrival) {
-  const Rig& rig = host_.get_hub().get_rig();
+  const Rig& rig = context_.get_hub().get_rig();
   // An immediate cue already gets the earliest frame that is possible.
   std::optional<LocalTime> due_time;
   if (batch.delay > (rig.lead_frames - 1) * rig.frame_rate.get_period())
     due_time = arrival + batch.delay;
-  const auto result = host_.submit_command(
+  const auto result = context_.submit_command(
       std::move(batch.command), {"osc", peer.console, arrival}, due_time,
       [this, &rig, peer, address = batch.address](const std::string& request_id,
                                                   const Reply& reply) {
@@ -97,7 +98,7 @@ void OscServer::change_setting(const OscPeer& peer, const OscSessionMessage& mes
           {fmt::format("this voter already has {} OSC sessions", kMaxOscSessionCount)});
     }
     session = &sessions_.emplace_back(
-        Session{peer, read_monotonic_clock(), host_.get_config().osc_reply_port});
+        Session{peer, read_monotonic_clock(), context_.get_config().osc_reply_port});
   }
   if (message.type == kReplyPort) session->reply_port = message.value;
   if (message.type == kAlwaysReply) session->always_reply = message.value != 0;
@@ -107,13 +108,13 @@ void OscServer::change_setting(const OscPeer& peer, const OscSessionMessage& mes
   session->feedback = message.value != 0 ? std::optional(FeedbackTracker()) : std::nullopt;
   if (!subscription_)
     subscription_ =
-        host_.get_hub().subscribe([this](const auto& update) { send_feedback(update->status); });
+        context_.get_hub().subscribe([this](const auto& update) { send_feedback(update->status); });
 }
 
 void OscServer::send_feedback(const ClusterStatus& status) {
   expire_sessions();
   const auto values =
-      list_feedback_values(status, host_.get_hub().get_node(), host_.get_hub().get_rig());
+      list_feedback_values(status, context_.get_hub().get_node(), context_.get_hub().get_rig());
   bool has_subscriber = false;
   for (auto& session : sessions_) {
     if (!session.feedback) continue;
@@ -141,7 +142,7 @@ void OscServer::expire_sessions() {
 }
 
 void OscServer::reject_input(const OscPeer& peer, const std::string& address, const Error& error) {
-  host_.report_ignored_input("OSC", peer.console, error.message);
+  context_.report_ignored_input("OSC", peer.console, error.message);
   send_message(peer,
                make_reply(address, false, encode_refusal("invalid_request", error.message, true)));
 }
@@ -150,7 +151,7 @@ void OscServer::send_message(const OscPeer& peer, const OscMessage& message) {
   const auto packet = encode_osc_message(message);
   if (peer.connection_id != 0) return tcp_listener_.send_packet(peer.connection_id, packet);
   const auto* session = find_session(peer);
-  const auto port = session != nullptr ? session->reply_port : host_.get_config().osc_reply_port;
+  const auto port = session != nullptr ? session->reply_port : context_.get_config().osc_reply_port;
   udp_socket_.send_bytes(packet, {peer.address.host, port != 0 ? port : peer.address.port});
 }
 

@@ -15,7 +15,7 @@ inline constexpr Duration kOscSessionTimeout = 61s;
 class OscServer {
  public:
   /// Throws std::system_error if `port` cannot be bound.
-  OscServer(AdapterHost& host, std::uint16_t port);
+  OscServer(AdapterContext& context, std::uint16_t port);
 
  private:
   /// The settings of one TCP connection or, because many senders use a new port for each message,
@@ -41,7 +41,7 @@ class OscServer {
   void reject_input(const OscPeer& peer, const std::string& address, const Error& error);
   void send_message(const OscPeer& peer, const OscMessage& message);
 
-  AdapterHost& host_;
+  AdapterContext& context_;
   const Socket& udp_socket_;
   OscTcpListener tcp_listener_;
   std::vector<Session> sessions_;

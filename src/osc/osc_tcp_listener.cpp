@@ -9,7 +9,7 @@ struct OscTcpListener::Connection {
   Connection(OscTcpListener& listener, Socket connected_socket, OscPeer connected_peer)
       : socket(std::move(connected_socket)),
         peer(std::move(connected_peer)),
-        watch(listener.host_.get_hub(), socket.get_descriptor(),
+        watch(listener.context_.get_hub(), socket.get_descriptor(),
               [&listener, this] { listener.receive_packets(*this); }) {}
 
   /// Returns whether all has been sent.
@@ -27,11 +27,11 @@ struct OscTcpListener::Connection {
   ReadWatch watch;
 };
 
-OscTcpListener::OscTcpListener(AdapterHost& host, std::uint16_t port, PacketHandler on_packet)
-    : host_(host),
+OscTcpListener::OscTcpListener(AdapterContext& context, std::uint16_t port, PacketHandler on_packet)
+    : context_(context),
       on_packet_(std::move(on_packet)),
-      listener_(SOCK_STREAM, {host.get_address(), port}),
-      watch_(host.get_hub(), listener_.get_descriptor(), [this] { accept_connection(); }) {}
+      listener_(SOCK_STREAM, {context.get_address(), port}),
+      watch_(context.get_hub(), listener_.get_descriptor(), [this] { accept_connection(); }) {}
 
 OscTcpListener::~OscTcpListener() = default;
 
@@ -47,7 +47,7 @@ void OscTcpListener::accept_connection() {
   auto accepted = listener_.accept_connection();
   if (!accepted) return;
   auto& [socket, address] = *accepted;
-  const auto console = host_.admit_sender(address.host);
+  const auto console = context_.admit_sender(address.host);
   if (!console) return;
   if (connections_.size() == kMaxOscConnectionCount) evict_connection();
   const auto id = ++last_connection_id_;
@@ -76,7 +76,8 @@ void OscTcpListener::receive_packets(Connection& connection) {
   const auto result = connection.framer.read_packets(input->bytes, [&](std::string_view packet) {
     on_packet_(connection.peer, packet, input->arrival);
   });
-  if (!result) host_.report_ignored_input("OSC", connection.peer.console, result.error().message);
+  if (!result)
+    context_.report_ignored_input("OSC", connection.peer.console, result.error().message);
   if (!result || input->bytes.empty())
     connections_.erase(connections_.find(connection.peer.connection_id));
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "adapter/adapter_host.h"
+#include "adapter/adapter_context.h"
 #include "adapter/read_watch.h"
 
 namespace cuelock {
@@ -21,7 +21,7 @@ class OscTcpListener {
   using PacketHandler =
       std::function<void(const OscPeer&, std::string_view packet, LocalTime arrival)>;
 
-  OscTcpListener(AdapterHost& host, std::uint16_t port, PacketHandler on_packet);
+  OscTcpListener(AdapterContext& context, std::uint16_t port, PacketHandler on_packet);
   ~OscTcpListener();
 
   /// Drops `packet` if the connection is closed or its socket buffer is full. Many consoles never
@@ -38,7 +38,7 @@ class OscTcpListener {
   void evict_connection();
   void receive_packets(Connection& connection);
 
-  AdapterHost& host_;
+  AdapterContext& context_;
   PacketHandler on_packet_;
   Socket listener_;
   ReadWatch watch_;

@@ -13,7 +13,7 @@
 namespace cuelock {
 namespace {
 
-constexpr std::size_t kBatchSize = 8;
+constexpr std::size_t kPacketsPerReceive = 8;
 constexpr std::size_t kMaxUdpPayloadBytes = 65507;
 constexpr std::size_t kSocketBufferBytes = 8U << 20U;
 
@@ -24,9 +24,9 @@ struct UdpSocket::ReceiveBuffers {
     iovec vector;
     alignas(cmsghdr) std::array<char, kTimestampControlBytes + CMSG_SPACE(sizeof(int))> control;
   };
-  std::array<mmsghdr, kBatchSize> packets;
-  std::array<Descriptor, kBatchSize> descriptors;
-  std::array<std::array<char, kMaxUdpPayloadBytes>, kBatchSize> payloads;
+  std::array<mmsghdr, kPacketsPerReceive> packets;
+  std::array<Descriptor, kPacketsPerReceive> descriptors;
+  std::array<std::array<char, kMaxUdpPayloadBytes>, kPacketsPerReceive> payloads;
 };
 
 UdpSocket::UdpSocket(const sockaddr_in& address, std::size_t segment_bytes)
@@ -52,10 +52,10 @@ bool UdpSocket::set_option(int level, int name, std::size_t value) {
   return ::setsockopt(socket_.get(), level, name, &integer, sizeof integer) == 0;
 }
 
-void UdpSocket::send_train(const sockaddr_in& address, std::string_view train) {
-  while (!train.empty()) {
-    const auto packet = train.substr(0, max_packet_bytes_);
-    train.remove_prefix(packet.size());
+void UdpSocket::send_batch(const sockaddr_in& address, std::string_view batch) {
+  while (!batch.empty()) {
+    const auto packet = batch.substr(0, max_packet_bytes_);
+    batch.remove_prefix(packet.size());
     const auto result = ::sendto(socket_.get(), packet.data(), packet.size(), 0,
                                  reinterpret_cast<const sockaddr*>(&address), sizeof address);
     // The kernel refuses to segment for a device without checksum offload or with a smaller MTU.
@@ -87,9 +87,9 @@ std::optional<sockaddr_in> UdpSocket::take_refused_address() {
   return error && error->ee_errno == ECONNREFUSED ? std::optional(address) : std::nullopt;
 }
 
-bool UdpSocket::receive_batch(const DatagramHandler& handler) {
+bool UdpSocket::receive_datagrams(const DatagramHandler& handler) {
   auto& [packets, descriptors, payloads] = *buffers_;
-  for (std::size_t index = 0; index < kBatchSize; ++index) {
+  for (std::size_t index = 0; index < kPacketsPerReceive; ++index) {
     auto& [vector, control] = descriptors[index];
     vector = {payloads[index].data(), payloads[index].size()};
     packets[index] = {{.msg_iov = &vector,
@@ -97,7 +97,8 @@ bool UdpSocket::receive_batch(const DatagramHandler& handler) {
                        .msg_control = control.data(),
                        .msg_controllen = control.size()}};
   }
-  const int packet_count = ::recvmmsg(socket_.get(), packets.data(), kBatchSize, 0, nullptr);
+  const int packet_count =
+      ::recvmmsg(socket_.get(), packets.data(), kPacketsPerReceive, 0, nullptr);
 
   for (int index = 0; index < packet_count; ++index) {
     auto& packet = packets[index];
@@ -110,7 +111,7 @@ bool UdpSocket::receive_batch(const DatagramHandler& handler) {
       handler(bytes.substr(offset, segment_size), last_arrival_);
     }
   }
-  return packet_count == kBatchSize;
+  return packet_count == kPacketsPerReceive;
 }
 
 }  // namespace cuelock

@@ -13,7 +13,7 @@
 namespace cuelock {
 
 /// A non-blocking UDP socket that moves many datagrams per system call. With segmentation offload
-/// the kernel handles a whole train as one packet.
+/// the kernel handles a whole batch as one packet.
 class UdpSocket {
  public:
   using DatagramHandler = std::function<void(std::string_view datagram, LocalTime arrival)>;
@@ -22,11 +22,11 @@ class UdpSocket {
   UdpSocket(const sockaddr_in& address, std::size_t segment_bytes);
   ~UdpSocket();
 
-  /// `train` is consecutive datagrams, of which all but the last have `segment_bytes`. One that the
+  /// `batch` is consecutive datagrams, of which all but the last have `segment_bytes`. One that the
   /// kernel refuses is dropped, as the network may drop any other.
-  void send_train(const sockaddr_in& address, std::string_view train);
-  /// Handles one batch of waiting datagrams. Returns false if that has emptied the socket.
-  bool receive_batch(const DatagramHandler& handler);
+  void send_batch(const sockaddr_in& address, std::string_view batch);
+  /// Handles the datagrams of one system call. Returns false if that has emptied the socket.
+  bool receive_datagrams(const DatagramHandler& handler);
 
   /// Makes the kernel queue ICMP errors. Each also fails one later send, so use a separate socket.
   void enable_error_queue();

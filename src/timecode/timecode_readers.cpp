@@ -9,16 +9,18 @@ namespace cuelock {
 
 class TimecodeReaders::Reader {
  public:
-  Reader(AdapterHost& host, const TimecodeReaderConfig& config) : host_(host), config_(config) {
+  Reader(AdapterContext& context, const TimecodeReaderConfig& config)
+      : context_(context), config_(config) {
     switch (config.protocol) {
       case TimecodeProtocol::kArtNet:
-        host.listen_for_datagrams(config.endpoint, std::bind_front(&Reader::handle_artnet, this));
+        context.listen_for_datagrams(config.endpoint,
+                                     std::bind_front(&Reader::handle_artnet, this));
         break;
       case TimecodeProtocol::kMtc:
-        host.listen_for_midi(config.endpoint.path, std::bind_front(&Reader::handle_midi, this));
+        context.listen_for_midi(config.endpoint.path, std::bind_front(&Reader::handle_midi, this));
         break;
       case TimecodeProtocol::kLtc:
-        audio_reader_.emplace(host.get_hub(), config.endpoint.path,
+        audio_reader_.emplace(context.get_hub(), config.endpoint.path,
                               StreamReader::FileMode::kWholeFile,
                               std::bind_front(&Reader::make_ltc_consumer, this));
     }
@@ -30,7 +32,8 @@ class TimecodeReaders::Reader {
     // silent.
     constexpr Duration kSenderTimeout = 200ms;
     const auto timecode = decode_artnet_timecode(datagram.bytes, config_.stream_id);
-    if (!timecode) return host_.report_ignored_input("Art-Net", console, timecode.error().message);
+    if (!timecode)
+      return context_.report_ignored_input("Art-Net", console, timecode.error().message);
     if (!*timecode ||
         (datagram.sender.host != sender_ && datagram.arrival - sender_time_ < kSenderTimeout))
       return;
@@ -65,10 +68,10 @@ class TimecodeReaders::Reader {
   }
 
   void submit_frame(Timecode timecode, LocalTime start, bool rolling = true) {
-    host_.get_hub().submit_timecode({config_.source, config_.rank, timecode, rolling}, start);
+    context_.get_hub().submit_timecode({config_.source, config_.rank, timecode, rolling}, start);
   }
 
-  AdapterHost& host_;
+  AdapterContext& context_;
   const TimecodeReaderConfig& config_;
   MtcDecoder mtc_decoder_;
   /// Of the last Art-Net frame.
@@ -77,9 +80,10 @@ class TimecodeReaders::Reader {
   std::optional<StreamReader> audio_reader_;
 };
 
-TimecodeReaders::TimecodeReaders(AdapterHost& host) {
-  for (const auto& config : host.get_config().timecode_readers) {
-    if (config.endpoint.voter == host.get_hub().get_node()) readers_.emplace_back(host, config);
+TimecodeReaders::TimecodeReaders(AdapterContext& context) {
+  for (const auto& config : context.get_config().timecode_readers) {
+    if (config.endpoint.voter == context.get_hub().get_node())
+      readers_.emplace_back(context, config);
   }
 }
 

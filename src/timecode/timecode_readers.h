@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "adapter/adapter_host.h"
+#include "adapter/adapter_context.h"
 
 namespace cuelock {
 
@@ -10,7 +10,7 @@ namespace cuelock {
 class TimecodeReaders {
  public:
   /// Throws std::system_error if a port cannot be bound.
-  explicit TimecodeReaders(AdapterHost& host);
+  explicit TimecodeReaders(AdapterContext& context);
   ~TimecodeReaders();
 
  private:

@@ -24,17 +24,17 @@ std::vector<sockaddr_in> resolve_nodes(const ClusterConfig& config) {
 
 HeartbeatSender::HeartbeatSender(const ClusterConfig& config, NodeId player)
     : context_{config.rig, player, kIncarnation, read_monotonic_clock()},
-      transport_(context_, config.cluster_key, resolve_nodes(config)) {}
+      messenger_(context_, config.cluster_key, resolve_nodes(config)) {}
 
 void HeartbeatSender::send_until(LocalTime deadline) {
   constexpr Duration kInterval = Duration(1s) / kMessagesPerSecond;
   for (auto send_time = read_monotonic_clock(); read_monotonic_clock() < deadline;
        send_time += kInterval) {
     std::this_thread::sleep_for(send_time - read_monotonic_clock());
-    transport_.receive_messages(*this);
+    messenger_.receive_messages(*this);
     poll();
-    transport_.send_messages();
-    transport_.send_deferred();
+    messenger_.send_messages();
+    messenger_.send_deferred();
   }
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "config/cluster_config.h"
-#include "daemon/transport.h"
+#include "daemon/messenger.h"
 
 namespace cuelock {
 
@@ -25,7 +25,7 @@ class HeartbeatSender final : private Node {
   void poll() override;
 
   NodeContext context_;
-  Transport transport_;
+  Messenger messenger_;
   std::int64_t message_count_ = 0;
 };
 

@@ -1,4 +1,4 @@
-#include "daemon/sink_host.h"
+#include "daemon/run_sink.h"
 
 #include "daemon/http_options.h"
 #include "runtime/file_disk.h"

@@ -1,4 +1,4 @@
-#include "daemon/player_host.h"
+#include "daemon/run_player.h"
 
 #include "config/media_versions.h"
 #include "media/simulated_renderer.h"

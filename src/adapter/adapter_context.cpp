@@ -1,4 +1,4 @@
-#include "adapter/adapter_host.h"
+#include "adapter/adapter_context.h"
 
 #include "adapter/read_watch.h"
 #include "adapter/stream_reader.h"
@@ -37,10 +37,10 @@ bool is_level(const Action& action) {
 
 }  // namespace
 
-struct AdapterHost::DatagramPort {
-  DatagramPort(AdapterHost& host, SocketAddress address)
-      : socket(SOCK_DGRAM, address), watch(host.hub_, socket.get_descriptor(), [&host, this] {
-          host.receive_datagrams(*this);
+struct AdapterContext::DatagramPort {
+  DatagramPort(AdapterContext& context, SocketAddress address)
+      : socket(SOCK_DGRAM, address), watch(context.hub_, socket.get_descriptor(), [&context, this] {
+          context.receive_datagrams(*this);
         }) {}
 
   Socket socket;
@@ -48,7 +48,7 @@ struct AdapterHost::DatagramPort {
   ReadWatch watch;
 };
 
-struct AdapterHost::MidiPort {
+struct AdapterContext::MidiPort {
   MidiPort(ControlHub& hub, const std::filesystem::path& path)
       : reader(hub, path, StreamReader::FileMode::kNewBytes,
                [this](StreamReader& stream, bool) { return make_consumer(stream); }) {}
@@ -69,16 +69,17 @@ struct AdapterHost::MidiPort {
   StreamReader reader;
 };
 
-AdapterHost::AdapterHost(ControlHub& hub, const ControlConfig& config, const std::string& host_name)
+AdapterContext::AdapterContext(ControlHub& hub, const ControlConfig& config,
+                               const std::string& host_name)
     : hub_(hub),
       config_(config),
       address_(resolve_host(host_name)),
       receive_buffer_(kMaxDatagramBytes) {}
 
-AdapterHost::~AdapterHost() = default;
+AdapterContext::~AdapterContext() = default;
 
-const Socket& AdapterHost::listen_for_datagrams(const InputEndpoint& endpoint,
-                                                const DatagramHandler& handler) {
+const Socket& AdapterContext::listen_for_datagrams(const InputEndpoint& endpoint,
+                                                   const DatagramHandler& handler) {
   const auto add_handler = [&](Ipv4Address host) -> const Socket& {
     const SocketAddress address{host, endpoint.port};
     auto& port = datagram_ports_[address];
@@ -92,13 +93,13 @@ const Socket& AdapterHost::listen_for_datagrams(const InputEndpoint& endpoint,
   return add_handler(address_);
 }
 
-void AdapterHost::listen_for_midi(const std::filesystem::path& path, MidiHandler handler) {
+void AdapterContext::listen_for_midi(const std::filesystem::path& path, MidiHandler handler) {
   auto& port = midi_ports_[path];
   if (!port) port = std::make_unique<MidiPort>(hub_, path);
   port->handlers.push_back(std::move(handler));
 }
 
-void AdapterHost::receive_datagrams(DatagramPort& port) {
+void AdapterContext::receive_datagrams(DatagramPort& port) {
   for (int count = 0; count < kMaxDatagramsPerEvent; ++count) {
     const auto datagram = port.socket.receive_bytes(receive_buffer_);
     if (!datagram || datagram->bytes.empty()) return;
@@ -108,7 +109,7 @@ void AdapterHost::receive_datagrams(DatagramPort& port) {
   }
 }
 
-std::optional<std::string> AdapterHost::admit_sender(Ipv4Address address) {
+std::optional<std::string> AdapterContext::admit_sender(Ipv4Address address) {
   auto console = config_.find_console(address);
   if (!console) {
     sender_log_.write_warning(
@@ -118,13 +119,14 @@ std::optional<std::string> AdapterHost::admit_sender(Ipv4Address address) {
   return console;
 }
 
-void AdapterHost::report_ignored_input(std::string_view protocol, std::string_view console,
-                                       std::string_view reason) {
+void AdapterContext::report_ignored_input(std::string_view protocol, std::string_view console,
+                                          std::string_view reason) {
   input_log_.write_warning(fmt::format("ignored {} from {}: {}", protocol, console, reason));
 }
 
-Result<> AdapterHost::submit_command(ConsoleCommand command, const CommandOrigin& origin,
-                                     std::optional<LocalTime> due_time, ResultHandler on_result) {
+Result<> AdapterContext::submit_command(ConsoleCommand command, const CommandOrigin& origin,
+                                        std::optional<LocalTime> due_time,
+                                        ResultHandler on_result) {
   if (command == ConsoleCommand()) return {};
   const Rig& rig = hub_.get_names().get_rig();
   Request request{.request_id = hub_.generate_request_id(origin.protocol),

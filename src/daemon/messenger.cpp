@@ -1,4 +1,4 @@
-#include "daemon/transport.h"
+#include "daemon/messenger.h"
 
 #include "maintenance/local_endpoint.h"
 #include "system/clock.h"
@@ -9,14 +9,14 @@ namespace {
 
 /// Under a continuous stream of datagrams the node is still polled this often.
 constexpr Duration kMaxReceiveDuration = 300us;
-/// Padding a message this long to a full datagram costs less than ending its train.
+/// Padding a message this long to a full datagram costs less than ending its batch.
 constexpr std::size_t kMinPaddedBytes = 512;
 constexpr int kDeferredRoutesPerCall = 8;
 constexpr Duration kWarningInterval = 10s;
 
 }  // namespace
 
-Transport::Transport(NodeContext& context, const SecureChannel::Key& key,
+Messenger::Messenger(NodeContext& context, const SecureChannel::Key& key,
                      std::span<const sockaddr_in> addresses, FallbackHandler fallback)
     : context_(context),
       socket_(addresses[context.id.value], kMaxDatagramBytes),
@@ -36,13 +36,13 @@ Transport::Transport(NodeContext& context, const SecureChannel::Key& key,
   }
 }
 
-void Transport::move_node(const HostAssignment& assignment, const sockaddr_in& address) {
+void Messenger::move_node(const HostAssignment& assignment, const sockaddr_in& address) {
   channel_.set_host_generation(assignment.node, assignment.generation);
   for (auto& route : routes_.at(assignment.node.value)) route.address = address;
   get_route(assignment.node, Delivery::kDeferred).address = get_deferred_address(address);
 }
 
-void Transport::receive_probe_error(Node& node) {
+void Messenger::receive_probe_error(Node& node) {
   const auto refused = probe_socket_ ? probe_socket_->take_refused_address() : std::nullopt;
   if (!refused) return;
   for (const auto voter : context_.rig.list_nodes(Role::kVoter)) {
@@ -53,24 +53,24 @@ void Transport::receive_probe_error(Node& node) {
   }
 }
 
-void Transport::receive_messages(Node& node) {
+void Messenger::receive_messages(Node& node) {
   const auto deadline = read_monotonic_clock() + kMaxReceiveDuration;
   for (bool more = true; more;) {
     context_.now = std::min(read_monotonic_clock(), deadline);
-    more = receive_batch(node, Delivery::kDeferred, deadline);
-    more = receive_batch(node, Delivery::kUrgent, deadline) || more;
+    more = receive_datagrams(node, Delivery::kDeferred, deadline);
+    more = receive_datagrams(node, Delivery::kUrgent, deadline) || more;
   }
 }
 
-bool Transport::receive_batch(Node& node, Delivery delivery, LocalTime deadline) {
+bool Messenger::receive_datagrams(Node& node, Delivery delivery, LocalTime deadline) {
   auto& socket = delivery == Delivery::kUrgent ? socket_ : deferred_socket_;
   const auto handler = [&](std::string_view datagram, LocalTime arrival) {
     handle_datagram(node, datagram, arrival, delivery);
   };
-  return socket.receive_batch(std::cref(handler)) && socket.get_last_arrival() < deadline;
+  return socket.receive_datagrams(std::cref(handler)) && socket.get_last_arrival() < deadline;
 }
 
-void Transport::handle_datagram(Node& node, std::string_view datagram, LocalTime arrival,
+void Messenger::handle_datagram(Node& node, std::string_view datagram, LocalTime arrival,
                                 Delivery delivery) {
   using enum SecureChannel::Disposition;
   const auto [disposition, sender, incarnation, bytes] = channel_.open_datagram(datagram);
@@ -80,7 +80,7 @@ void Transport::handle_datagram(Node& node, std::string_view datagram, LocalTime
         node.receive_message({sender, incarnation, arrival, delivery}, *message);
       break;
     case kNeedsGreeting:
-      socket_.send_train(get_route(sender, Delivery::kUrgent).address,
+      socket_.send_batch(get_route(sender, Delivery::kUrgent).address,
                          channel_.seal_greeting(sender, incarnation));
       break;
     case kGreeted:
@@ -100,7 +100,7 @@ void Transport::handle_datagram(Node& node, std::string_view datagram, LocalTime
   }
 }
 
-void Transport::send_messages() {
+void Messenger::send_messages() {
   if (context_.outbox.empty()) return;
   std::vector<Route*> routes;
   const Message* previous = nullptr;
@@ -117,12 +117,12 @@ void Transport::send_messages() {
     }
     route.messages.push_back(encoded);
   }
-  // Each train is sent as soon as it is sealed, so its receiver works while the next is prepared.
+  // Each batch is sent as soon as it is sealed, so its receiver works while the next is prepared.
   for (auto* route : routes) transmit_messages(*route);
   context_.outbox.clear();
 }
 
-bool Transport::send_deferred() {
+bool Messenger::send_deferred() {
   for (int count = 0; count < kDeferredRoutesPerCall && !deferred_routes_.empty(); ++count) {
     transmit_messages(*deferred_routes_.front());
     deferred_routes_.pop_front();
@@ -130,14 +130,14 @@ bool Transport::send_deferred() {
   return !deferred_routes_.empty();
 }
 
-void Transport::transmit_messages(Route& route) {
+void Messenger::transmit_messages(Route& route) {
   route.is_queued = false;
   for (const auto& message : route.messages) {
-    const bool continues_train =
+    const bool continues_batch =
         &message != &route.messages.back() && message->size() >= kMinPaddedBytes;
-    channel_.seal_message(route.destination, *message, continues_train, send_buffer_);
-    if (continues_train) continue;
-    route.socket->send_train(route.address, send_buffer_);
+    channel_.seal_message(route.destination, *message, continues_batch, send_buffer_);
+    if (continues_batch) continue;
+    route.socket->send_batch(route.address, send_buffer_);
     send_buffer_.clear();
   }
 }

@@ -13,13 +13,13 @@ namespace cuelock {
 /// Carries one node's messages as authenticated UDP datagrams. Deferred messages use a second
 /// socket, on which the event loop does not wait. Probes leave from a third, which gets their
 /// errors.
-class Transport {
+class Messenger {
  public:
   /// Gets each datagram that the SecureChannel rejects, and returns whether it was valid.
   using FallbackHandler = std::function<bool(std::string_view datagram)>;
 
   /// `addresses` is indexed by NodeId.
-  Transport(NodeContext& context, const SecureChannel::Key& key,
+  Messenger(NodeContext& context, const SecureChannel::Key& key,
             std::span<const sockaddr_in> addresses, FallbackHandler fallback = {});
 
   /// Delivers the waiting messages, and sets `context.now` to a time before which no other arrived.
@@ -29,7 +29,7 @@ class Transport {
   /// Sends a few of the queued messages. Returns whether any remain.
   bool send_deferred();
   void send_datagram(const sockaddr_in& address, std::string_view datagram) {
-    socket_.send_train(address, datagram);
+    socket_.send_batch(address, datagram);
   }
   /// Sends the node's messages to `address` from now on, and ignores its earlier hosts.
   void move_node(const HostAssignment& assignment, const sockaddr_in& address);
@@ -54,7 +54,7 @@ class Transport {
   };
 
   /// Returns whether more datagrams that arrived before `deadline` may be waiting.
-  bool receive_batch(Node& node, Delivery delivery, LocalTime deadline);
+  bool receive_datagrams(Node& node, Delivery delivery, LocalTime deadline);
   void handle_datagram(Node& node, std::string_view datagram, LocalTime arrival, Delivery delivery);
   void transmit_messages(Route& route);
   Route& get_route(NodeId destination, Delivery delivery) {

@@ -14,7 +14,7 @@ namespace cuelock {
 /// What the OSC, MSC and timecode adapters of one voter share: the filter on source addresses, the
 /// ports and MIDI devices, which can carry several protocols at once, and the way to the hub. It
 /// must outlive the ControlThread and, unless noted, is used on it or before it starts.
-class AdapterHost {
+class AdapterContext {
  public:
   using DatagramHandler = std::function<void(const ReceivedBytes&, const std::string& console)>;
   using MidiHandler = std::function<void(const MidiMessage&, LocalTime arrival)>;
@@ -27,9 +27,9 @@ class AdapterHost {
     LocalTime arrival;
   };
 
-  /// `config` must outlive the host. Throws std::runtime_error if `host_name` does not resolve.
-  AdapterHost(ControlHub& hub, const ControlConfig& config, const std::string& host_name);
-  ~AdapterHost();
+  /// `config` must outlive the context. Throws std::runtime_error if `host_name` does not resolve.
+  AdapterContext(ControlHub& hub, const ControlConfig& config, const std::string& host_name);
+  ~AdapterContext();
 
   [[nodiscard]] ControlHub& get_hub() const { return hub_; }
   [[nodiscard]] const ControlConfig& get_config() const { return config_; }

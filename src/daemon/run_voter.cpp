@@ -1,4 +1,4 @@
-#include "daemon/voter_host.h"
+#include "daemon/run_voter.h"
 
 #include "api/staged_media.h"
 #include "daemon/http_options.h"
@@ -61,7 +61,7 @@ void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& l
                  {.on_input = loop.make_waker(),
                   .add_staged_media = [&](NameIndex& names) { add_staged_media(config, names); }});
   const HttpServer http(hub, make_http_options(config, node));
-  AdapterHost adapters(hub, config.control, node.host);
+  AdapterContext adapters(hub, config.control, node.host);
   OscServer osc(adapters, node.osc_port);
   open_msc_inputs(adapters);
   const TimecodeReaders timecode_readers(adapters);
