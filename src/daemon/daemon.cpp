@@ -11,9 +11,7 @@
 #include <csignal>
 
 #include "daemon/event_loop.h"
-#include "daemon/run_player.h"
-#include "daemon/run_sink.h"
-#include "daemon/run_voter.h"
+#include "daemon/roles.h"
 #include "runtime/identity_file.h"
 #include "runtime/scheduling.h"
 #include "system/clock.h"

@@ -1,6 +1,5 @@
-#include "daemon/run_player.h"
-
 #include "config/media_versions.h"
+#include "daemon/roles.h"
 #include "media/simulated_renderer.h"
 #include "player/player.h"
 #include "runtime/scheduling.h"

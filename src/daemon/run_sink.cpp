@@ -1,6 +1,5 @@
-#include "daemon/run_sink.h"
-
 #include "daemon/http_options.h"
+#include "daemon/roles.h"
 #include "runtime/file_disk.h"
 #include "runtime/frame_log_writer.h"
 #include "sink/sink.h"

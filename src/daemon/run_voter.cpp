@@ -1,7 +1,6 @@
-#include "daemon/run_voter.h"
-
 #include "api/staged_media.h"
 #include "daemon/http_options.h"
+#include "daemon/roles.h"
 #include "daemon/sync_monitor.h"
 #include "msc/msc_inputs.h"
 #include "osc/osc_server.h"

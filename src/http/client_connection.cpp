@@ -11,7 +11,6 @@
 
 #include <boost/asio/post.hpp>
 
-#include "http/http_session.h"
 #include "system/socket.h"
 
 namespace cuelock {

@@ -51,6 +51,13 @@ class Session {
   virtual void handle_timeout() = 0;
 };
 
+/// Serves pipelined HTTP/1.1 requests, and answers them in order.
+[[nodiscard]] std::unique_ptr<Session> make_http_session(ClientConnection& connection);
+
+/// Serves the messages of docs/websocket.md. `access` is that of the handshake.
+[[nodiscard]] std::unique_ptr<Session> make_websocket_session(ClientConnection& connection,
+                                                              Access access);
+
 /// Moves bytes between one socket and its session, in turns of bounded work.
 class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
  public:

@@ -1,13 +1,11 @@
-#include "http/http_session.h"
-
 #include <fmt/compile.h>
 
 #include <boost/beast/http/status.hpp>
 #include <deque>
 
+#include "http/client_connection.h"
 #include "http/http_request_parser.h"
 #include "http/websocket_frames.h"
-#include "http/websocket_session.h"
 
 namespace cuelock {
 namespace {

@@ -1,5 +1,4 @@
-#include "http/websocket_session.h"
-
+#include "http/client_connection.h"
 #include "http/event_broadcaster.h"
 #include "http/websocket_frames.h"
 
