@@ -4,13 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <atomic>
-#include <thread>
 
 #include "runtime/scheduling.h"
-#include "storage/frame_log_format.h"
 #include "system/files.h"
-#include "system/notifier.h"
 #include "system/system_call.h"
 
 namespace cuelock {
@@ -20,10 +16,12 @@ namespace {
 constexpr std::uint64_t kMinPartCount = 16;
 constexpr std::uint64_t kMaxPartBytes = 64U << 20U;
 
+}  // namespace
+
 /// One run's files. Every step is retried with the next tick, including the creation of a file.
-class FrameLogFile {
+class FrameLogWriter::RunFiles {
  public:
-  FrameLogFile(std::filesystem::path data_directory, std::uint64_t budget_bytes)
+  RunFiles(std::filesystem::path data_directory, std::uint64_t budget_bytes)
       : data_directory_(std::move(data_directory)),
         budget_bytes_(budget_bytes),
         part_bytes_(std::min(budget_bytes / kMinPartCount, kMaxPartBytes)) {}
@@ -93,76 +91,44 @@ class FrameLogFile {
   std::int64_t dropped_count_ = 0;
 };
 
-}  // namespace
-
-/// A single-producer, single-consumer ring. With a mutex, a preempted writer thread could block
-/// the real-time tick thread.
-class FrameLogWriter::Worker {
- public:
-  Worker(const std::filesystem::path& data_directory, std::uint64_t budget_bytes)
-      : file_(data_directory, budget_bytes) {}
-
-  ~Worker() {
-    stopping_ = true;
-    notifier_.notify();
-    thread_.join();
-  }
-
-  void push_tick(ClosedTick tick) {
-    if (pushed_count_ - popped_count_ == kMaxQueuedTickCount) {
-      ++overflow_count_;
-      return;
-    }
-    ring_[pushed_count_ % kMaxQueuedTickCount] = {std::move(tick), overflow_count_.exchange(0)};
-    ++pushed_count_;
-    notifier_.notify();
-  }
-
-  [[nodiscard]] bool is_failing() const { return write_failed_ || overflow_count_ > 0; }
-  [[nodiscard]] bool is_idle() const { return popped_count_ == pushed_count_; }
-
- private:
-  void write_until_stopped() {
-    ::pthread_setname_np(::pthread_self(), "frame-log");
-    set_thread_priority(Priority::kLogWriter);
-    for (bool last_pass = false; !last_pass;) {
-      wait_until_readable(notifier_.get_descriptor(), 1h);
-      notifier_.consume_notifications();
-      last_pass = stopping_;
-      for (; !is_idle(); ++popped_count_) {
-        write_failed_ = !file_.append_tick(std::move(ring_[popped_count_ % kMaxQueuedTickCount]));
-      }
-    }
-    file_.sync_file();
-  }
-
-  FrameLogFile file_;
-  std::vector<RecordedTick> ring_{kMaxQueuedTickCount};
-  std::atomic<std::size_t> pushed_count_ = 0;
-  std::atomic<std::size_t> popped_count_ = 0;
-  std::atomic<std::int64_t> overflow_count_ = 0;
-  std::atomic<bool> write_failed_ = false;
-  std::atomic<bool> stopping_ = false;
-  Notifier notifier_;
-  std::thread thread_{[this] { write_until_stopped(); }};
-};
-
 FrameLogWriter::FrameLogWriter(const std::filesystem::path& data_directory,
                                std::uint64_t budget_bytes)
-    : worker_(std::make_unique<Worker>(data_directory, budget_bytes)) {}
+    : files_(std::make_unique<RunFiles>(data_directory, budget_bytes)),
+      ring_(kMaxQueuedTickCount),
+      thread_([this] { write_until_stopped(); }) {}
 
-FrameLogWriter::~FrameLogWriter() = default;
-
-void FrameLogWriter::record_tick(ClosedTick tick) {
-  worker_->push_tick(std::move(tick));
+FrameLogWriter::~FrameLogWriter() {
+  stopping_ = true;
+  notifier_.notify();
+  thread_.join();
 }
 
-bool FrameLogWriter::is_failing() const {
-  return worker_->is_failing();
+void FrameLogWriter::record_tick(ClosedTick tick) {
+  if (pushed_count_ - popped_count_ == kMaxQueuedTickCount) {
+    ++overflow_count_;
+    return;
+  }
+  ring_[pushed_count_ % kMaxQueuedTickCount] = {std::move(tick), overflow_count_.exchange(0)};
+  ++pushed_count_;
+  notifier_.notify();
 }
 
 void FrameLogWriter::wait_until_idle() const {
-  while (!worker_->is_idle()) std::this_thread::yield();
+  while (!is_idle()) std::this_thread::yield();
+}
+
+void FrameLogWriter::write_until_stopped() {
+  ::pthread_setname_np(::pthread_self(), "frame-log");
+  set_thread_priority(Priority::kLogWriter);
+  for (bool last_pass = false; !last_pass;) {
+    wait_until_readable(notifier_.get_descriptor(), 1h);
+    notifier_.consume_notifications();
+    last_pass = stopping_;
+    for (; !is_idle(); ++popped_count_) {
+      write_failed_ = !files_->append_tick(std::move(ring_[popped_count_ % kMaxQueuedTickCount]));
+    }
+  }
+  files_->sync_file();
 }
 
 }  // namespace cuelock

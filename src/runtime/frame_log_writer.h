@@ -1,10 +1,14 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
+#include <thread>
 
 #include "model/devices.h"
 #include "runtime/frame_log_directory.h"
+#include "storage/frame_log_format.h"
+#include "system/notifier.h"
 
 namespace cuelock {
 
@@ -23,14 +27,28 @@ class FrameLogWriter final : public TickRecorder {
 
   /// Takes no lock and never blocks. Only one thread may call it.
   void record_tick(ClosedTick tick) override;
-  [[nodiscard]] bool is_failing() const override;
+  [[nodiscard]] bool is_failing() const override { return write_failed_ || overflow_count_ > 0; }
 
   /// Blocks until every recorded tick has been written or dropped.
   void wait_until_idle() const;
 
  private:
-  class Worker;
-  std::unique_ptr<Worker> worker_;
+  class RunFiles;
+
+  [[nodiscard]] bool is_idle() const { return popped_count_ == pushed_count_; }
+  void write_until_stopped();
+
+  std::unique_ptr<RunFiles> files_;
+  /// For one producer and one consumer. With a mutex, a preempted writer thread could block the
+  /// real-time tick thread.
+  std::vector<RecordedTick> ring_;
+  std::atomic<std::size_t> pushed_count_ = 0;
+  std::atomic<std::size_t> popped_count_ = 0;
+  std::atomic<std::int64_t> overflow_count_ = 0;
+  std::atomic<bool> write_failed_ = false;
+  std::atomic<bool> stopping_ = false;
+  Notifier notifier_;
+  std::thread thread_;
 };
 
 }  // namespace cuelock
