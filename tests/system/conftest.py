@@ -8,6 +8,7 @@ from collections import Counter
 import pytest
 
 from harness import namespace, network
+from harness.changing_show import ChangingShow
 from harness.cluster import BINARY, Cluster
 from harness.list_show import ListShow
 from harness.protocols import ControlledCluster
@@ -77,6 +78,12 @@ def unstarted_show(request, cluster_directory, scale):
 def unstarted_list_show(request, cluster_directory, scale, is_chase_steady):
     cluster = Cluster(cluster_directory, scale.surface_count)
     yield from provide_show(request, ListShow(cluster, is_chase_steady, scale.min_command_count))
+
+
+@pytest.fixture
+def unstarted_changing_show(request, cluster_directory, scale):
+    cluster = Cluster(cluster_directory, scale.surface_count)
+    yield from provide_show(request, ChangingShow(cluster, scale.min_command_count))
 
 
 def provide_show(request, show):

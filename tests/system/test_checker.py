@@ -113,6 +113,11 @@ def edit_acknowledgements(record, **fields):
         attempt.reply.update(fields)
 
 
+def report_surface(record, field):
+    frames = {"received_frame": 200, "requested_frame": 203, "assigned_frame": 203}
+    add_attempt(record, "reported", ACKNOWLEDGEMENT | frames | {field: ["left"]}, frame=200)
+
+
 def restart_sink(record, tick, clock_step_ns=0):
     record.sink_runs.append(SinkRun(tick * FRAME_NS))
     record.rows = [
@@ -155,6 +160,15 @@ SAFETY_CORRUPTIONS = [
     ),
     ("wrong_received_frame", lambda record: edit_acknowledgements(record, received_frame=8)),
     ("wrong_received_frame", lambda record: edit_acknowledgements(record, received_frame=12)),
+    (
+        "immediate_cues_reordered",
+        lambda record: add_attempt(
+            record, "next", ACKNOWLEDGEMENT | {"log_index": 6, "assigned_frame": CUE_FRAME - 1}
+        ),
+    ),
+    ("working_surface_reported", lambda record: report_surface(record, "skipped_surfaces")),
+    ("working_surface_reported", lambda record: report_surface(record, "dark_surfaces")),
+    ("working_surface_reported", lambda record: report_surface(record, "unconfirmed_surfaces")),
     ("accepted_while_cut_off", lambda record: record.cut_offs[0].voters.append("voter-0")),
     ("cut_off_not_exercised", lambda record: record.attempts.pop()),
     ("tick_skipped", lambda record: remove_tick(record, 50)),

@@ -113,6 +113,10 @@ def repeat_line(record, index, **fields):
     record.generated_lines.append(record.generated_lines[index] | fields)
 
 
+def load_main_list(record, log_index, *numbers):
+    record.show_loads[log_index] = {"main": [ListCue(number, []) for number in numbers]}
+
+
 FULL_LEVEL = {"type": "level", "level": 1, **TARGET}
 LIST_CORRUPTIONS = [
     ("too_few_commands", lambda record: record.min_command_counts.update({("backup",): 1})),
@@ -122,6 +126,9 @@ LIST_CORRUPTIONS = [
     ("operation_differs", lambda record: edit_operation(record, 1, verb="stop")),
     ("wrong_playhead", lambda record: add_command(record, 50, GO, cue_number="2")),
     ("wrong_playhead", lambda record: record.attempts[0].reply.update(cue_number="3")),
+    ("operation_differs", lambda record: record.attempts[0].request["operations"].append(GO)),
+    ("unknown_cue_accepted", lambda record: load_main_list(record, 50, "1", "2")),
+    ("known_cue_refused", lambda record: add_command(record, 50, GO, reason="unknown_cue")),
     ("chain_cue_missing", lambda record: record.generated_lines.pop(1)),
     ("chain_cue_unexpected", lambda record: repeat_line(record, 1)),
     ("chain_cue_unexpected", lambda record: record.generated_lines[1].update(assigned_frame=23)),
@@ -181,3 +188,21 @@ def test_panic_cancels_only_earlier_entries(record, log_index, is_cancelled):
     assert ("cancelled_cue_ran" in list_failed_checks(record)) == is_cancelled
     del record.cues[-2]
     assert ("cue_lost" in list_failed_checks(record)) != is_cancelled
+
+
+@pytest.mark.parametrize("numbers, expected_number", [("435", "3"), ("425", "5"), ("45", "4")])
+def test_load_moves_the_playhead_by_cue_number(record, numbers, expected_number):
+    del record.cues[-1]
+    load_main_list(record, 40, *numbers)
+    for number in numbers:
+        add_command(record, 50, GO, cue_number=number)
+        assert ("wrong_playhead" in list_failed_checks(record)) == (number != expected_number)
+        del record.cues[-1], record.attempts[-1]
+
+
+@pytest.mark.parametrize("change_index, is_repeated", [(18, True), (25, False), (35, True)])
+def test_request_id_runs_once_in_each_performance(record, change_index, is_repeated):
+    add_command(record, change_index, {"verb": "end_performance"})
+    add_command(record, 30, {"verb": "resume"})
+    record.cues[-1]["request_id"] = record.attempts[-1].request["request_id"] = "20"
+    assert ("cue_ran_twice" in list_failed_checks(record)) == is_repeated

@@ -1,10 +1,13 @@
 """`cuelock media stage` on a stopped cluster."""
 
 import json
+import random
+import signal
+import subprocess
 
 import pytest
 
-from harness.cluster import Cluster, run_cuelock
+from harness.cluster import BINARY, Cluster, run_cuelock
 
 TABLE = "file,frame_count,frame_rate\nAct 1/Intro.mov,5395,29.97\nLogo.png,600,60\n"
 SPREADSHEET_TABLE = (
@@ -60,6 +63,24 @@ def test_changed_byte_copies_one_chunk_into_a_new_version(cluster, source_direct
             "media", command, "", "--cluster", cluster.directory, expected_status=2
         )
         assert 'VERSION is ""' in result.stderr
+
+
+def test_killed_staging_resumes_and_changes_no_other_version(cluster, source_directory):
+    first = json.loads(run_stage(cluster, source_directory).stdout)
+    content = random.Random(0).randbytes(32 << 20)
+    (source_directory / "Act 1/Intro.mov").write_bytes(content)
+    directories = [cluster.get_media_directory(name) / "versions" for name in cluster.players]
+    command = [BINARY, "media", "stage", source_directory, "--cluster", cluster.directory]
+    with subprocess.Popen(command) as process:
+        while process.poll() is None and len(list(directories[0].glob("*/Act 1/*"))) < 2:
+            pass
+        process.kill()
+    assert process.returncode == -signal.SIGKILL
+    second = json.loads(run_stage(cluster, source_directory).stdout)
+    for directory in directories:
+        assert (directory / second["version"] / "Act 1/Intro.media").read_bytes() == content
+    for result in (first, second):
+        run_cuelock("media", "verify", result["version"], "--cluster", cluster.directory)
 
 
 def test_invalid_table_names_the_cause_and_stages_nothing(cluster, source_directory):

@@ -2,12 +2,17 @@
 
 from bisect import bisect_right
 from collections import Counter
+from itertools import pairwise
 
 from .playback import quantize_opacity
 from .record import Violation, get_operation
+from .request_scopes import RequestScopes
+from .ticks import find_outages
 
 # A voter's estimate of the show clock can be on the other side of a frame boundary.
 CLOCK_TOLERANCE_FRAMES = 1
+# How long after a surface has returned the leader may still treat it as dark.
+SURFACE_STATE_AGE_S = 2
 # The value of `final` for each reason with which a well-formed request can be refused.
 REFUSAL_FINALITY = {
     "too_late": True,
@@ -17,6 +22,7 @@ REFUSAL_FINALITY = {
     "media_missing": True,
     "unknown_asset": True,
     "media_switch_refused": True,
+    "unknown_cue": True,
     "end_of_list": True,
     "duplicate_go": True,
     "earlier_go_refused": True,
@@ -59,11 +65,20 @@ def check_evidence(record, ticks):
         yield Violation("last_cue_not_presented", f"frame {last_frame} on {missing_surfaces}")
 
 
-def find_cancelled_ids(record, released):
+def find_cancelled_keys(record, released, get_key):
     """Returns the targets of cancels, and the requests that were still scheduled at a panic."""
     panics = [cue for cue in record.cues if get_operation(cue).get("verb") == "panic"]
-    return {attempt.request.get("target_request_id") for attempt in released} | {
-        attempt.request_id
+    groups, target_keys = record.group_attempts(), set()
+    for cancel in released:
+        # The target is the latest entry with the id, which may be of an earlier performance.
+        keys = [
+            get_key(target.request_id, target.reply)
+            for target in groups.get(cancel.request.get("target_request_id"), [])
+            if target.is_released and target.reply["log_index"] <= cancel.reply["log_index"]
+        ]
+        target_keys.update(sorted(keys)[-1:])
+    return target_keys | {
+        get_key(attempt.request_id, attempt.reply)
         for attempt in released
         if attempt.is_exportable
         for panic in panics
@@ -73,15 +88,17 @@ def find_cancelled_ids(record, released):
 
 
 def check_released_cues(record, _ticks):
-    exported = {cue["request_id"]: cue for cue in record.cues}
+    get_key = RequestScopes(record).get_key
+    exported = {get_key(cue["request_id"], cue): cue for cue in record.cues}
     released = [attempt for attempt in record.attempts if attempt.is_released]
-    cancelled_ids = find_cancelled_ids(record, released)
-    for request_id in cancelled_ids & exported.keys():
-        yield Violation("cancelled_cue_ran", request_id)
+    cancelled_keys = find_cancelled_keys(record, released, get_key)
+    for key in cancelled_keys & exported.keys():
+        yield Violation("cancelled_cue_ran", str(key))
     for attempt in released:
-        if not attempt.is_exportable or attempt.request_id in cancelled_ids:
+        key = get_key(attempt.request_id, attempt.reply)
+        if not attempt.is_exportable or key in cancelled_keys:
             continue
-        cue = exported.get(attempt.request_id)
+        cue = exported.get(key)
         if cue is None:
             yield Violation("cue_lost", str(attempt))
         elif any(cue[key] != attempt.reply[key] for key in ("log_index", "assigned_frame")):
@@ -100,10 +117,14 @@ def get_verb_and_list(operation):
 
 
 def check_exported_cues(record, _ticks):
-    for request_id, run_count in Counter(cue["request_id"] for cue in record.cues).items():
+    get_key = RequestScopes(record).get_key
+    for key, run_count in Counter(get_key(cue["request_id"], cue) for cue in record.cues).items():
         if run_count > 1:
-            yield Violation("cue_ran_twice", request_id)
+            yield Violation("cue_ran_twice", str(key))
     groups = record.group_attempts()
+    for request_id, run_count in Counter(cue["request_id"] for cue in record.cues).items():
+        if run_count > max(1, sum(item.status != "refused" for item in groups.get(request_id, []))):
+            yield Violation("cue_ran_twice", f"{request_id} ran more often than it was sent")
     unanswered = [get_verb_and_list(attempt.operation) for attempt in record.unanswered_attempts]
     for cue in record.cues:
         attempts = groups.get(cue["request_id"])
@@ -114,7 +135,8 @@ def check_exported_cues(record, _ticks):
                 yield Violation("unsent_cue_ran", str(cue))
             continue
         refusals = [attempt for attempt in attempts if attempt.status == "refused"]
-        if len(refusals) == len(attempts) or any(refusal.is_final for refusal in refusals):
+        refused_keys = {get_key(item.request_id, item.reply) for item in refusals if item.is_final}
+        if len(refusals) == len(attempts) or get_key(cue["request_id"], cue) in refused_keys:
             yield Violation("refused_cue_ran", str(attempts))
         request = attempts[0].request
         if normalize_actions(cue["actions"]) != normalize_actions(request.get("actions", [])):
@@ -124,9 +146,11 @@ def check_exported_cues(record, _ticks):
 
 
 def check_replies(record, _ticks):
-    for attempts in record.group_attempts().values():
+    get_key = RequestScopes(record).get_key
+    for request_id, attempts in record.group_attempts().items():
         final_attempts = [attempt for attempt in attempts if attempt.is_final]
-        if any(attempt.reply != final_attempts[0].reply for attempt in final_attempts):
+        replies = {get_key(request_id, attempt.reply): attempt.reply for attempt in final_attempts}
+        if any(attempt.reply not in replies.values() for attempt in final_attempts):
             yield Violation("final_replies_differ", str(final_attempts))
         if not final_attempts and any(attempt.status != "refused" for attempt in attempts):
             yield Violation("outcome_unknown", str(attempts[-1]))
@@ -158,6 +182,42 @@ def check_reported_frames(record, ticks):
             yield Violation("wrong_received_frame", f"done by {ticks[after].number}: {attempt}")
 
 
+def check_immediate_order(record, _ticks):
+    frames = {
+        attempt.reply["log_index"]: attempt.reply["assigned_frame"]
+        for attempt in record.attempts
+        if attempt.is_released
+        and attempt.is_exportable
+        and not attempt.request.keys() & {"at_frame", "delay_frames"}
+    }
+    for previous, entry in pairwise(sorted(frames.items())):
+        if entry[1] < previous[1]:
+            yield Violation("immediate_cues_reordered", f"(index, frame) {previous}, {entry}")
+
+
+def check_reported_surfaces(record, ticks):
+    """A reply may name a surface as failed only if it lacked a frame shortly before or after."""
+    groups = record.group_attempts()
+    disabled_surfaces = {attempt.request.get("surface") for attempt in record.attempts}
+    presented_ticks = {surface: set() for surface in record.surfaces}
+    for tick in ticks:
+        if not any(outage.is_sink_paused for outage in find_outages(record, tick)):
+            for row in tick.presented_rows:
+                presented_ticks[row.surface].add(tick.number)
+    for attempts in groups.values():
+        reply = next((attempt.reply for attempt in attempts if attempt.is_final), {})
+        surfaces = set(reply.get("skipped_surfaces", [])) - disabled_surfaces
+        surfaces.update(reply.get("dark_surfaces", []), reply.get("unconfirmed_surfaces", []))
+        for surface in surfaces:
+            first_frame = reply["received_frame"] - int(SURFACE_STATE_AGE_S * record.frame_rate)
+            last_frame = reply.get("assigned_frame", reply["requested_frame"])
+            replied_at_ns = next(item.replied_at_ns for item in attempts if item.is_final)
+            index = bisect_right(ticks, replied_at_ns, key=lambda tick: tick.start_ns)
+            last_frame = max([last_frame, *(tick.number for tick in ticks[index : index + 1])])
+            if presented_ticks[surface].issuperset(range(first_frame, last_frame + 1)):
+                yield Violation("working_surface_reported", f"{surface}: {reply}")
+
+
 def check_cut_offs(record, _ticks):
     groups = record.group_attempts()
     for cut_off in record.cut_offs:
@@ -182,5 +242,7 @@ CUE_CHECKS = (
     check_exported_cues,
     check_replies,
     check_reported_frames,
+    check_immediate_order,
+    check_reported_surfaces,
     check_cut_offs,
 )

@@ -28,6 +28,20 @@ def find_chain_end(cues, index):
     return min(index + 1, len(cues))
 
 
+def find_cue_index(cues, number):
+    return next((index for index, cue in enumerate(cues) if cue.number == number), None)
+
+
+def map_playhead(old_cues, playhead, cues):
+    """Returns the playhead after a show load replaces `old_cues` with `cues`."""
+    for offset in (0, 1):
+        if 0 <= playhead - offset < len(old_cues):
+            index = find_cue_index(cues, old_cues[playhead - offset].number)
+            if index is not None:
+                return index + offset
+    return 0
+
+
 def resolve_operation(cues, playhead, operation):
     """Returns the index of the cue that `operation` fires or stops, and the next playhead."""
     verb, index = operation["verb"], playhead
@@ -40,7 +54,7 @@ def resolve_operation(cues, playhead, operation):
         if index < 0:
             return None, 0
     elif "cue_number" in operation:
-        index = next(i for i, cue in enumerate(cues) if cue.number == operation["cue_number"])
+        index = find_cue_index(cues, operation["cue_number"])
     if verb == "set_playhead" or index == len(cues):
         return None, index
     return index, playhead if verb in ("start", "stop_cue") else find_chain_end(cues, index)
@@ -50,7 +64,9 @@ def resolve_operation(cues, playhead, operation):
 class Chain:
     list_name: str
     log_index: int
-    first_index: int
+    # The list when the chain started; a show load does not change it.
+    cues: list
+    first_number: str
     next_index: int
     # The frame of the next cue; None once the chain has ended.
     due_frame: Optional[int]
@@ -85,11 +101,12 @@ class ChainRunner:
             self.advance_to_entry(self._frame + 1, 0)
 
     def apply_command(self, log_index, verb, list_name, cue_index):
-        cue = None if cue_index is None else self._record.cue_lists[list_name][cue_index]
+        cues = self._record.get_cue_lists(log_index).get(list_name)
+        cue = None if cue_index is None else cues[cue_index]
         for chain in self._chains:
             if verb in ("pause", "resume"):
                 chain.is_suspended = verb == "pause"
-            is_stopped = verb == "stop_cue" and chain.first_index == cue_index
+            is_stopped = verb == "stop_cue" and chain.first_number == cue.number
             is_ended = chain.list_name == list_name and (verb in ("goto", "back") or is_stopped)
             if is_ended or verb in ("stop", "panic"):
                 chain.due_frame = None
@@ -102,7 +119,7 @@ class ChainRunner:
             self._end_follows(cue)
         if verb in FIRING_VERBS and cue:
             due_frame = self._frame + cue.pre_wait_frames
-            self._chains.append(Chain(list_name, log_index, cue_index, cue_index, due_frame))
+            self._chains.append(Chain(list_name, log_index, cues, cue.number, cue_index, due_frame))
             self._chains.sort(key=lambda chain: chain.log_index)
 
     def _add_line(self, log_index, actions, **fields):
@@ -123,7 +140,7 @@ class ChainRunner:
                 self._run_cue(chain)
 
     def _run_cue(self, chain):
-        record, cues = self._record, self._record.cue_lists[chain.list_name]
+        record, cues = self._record, chain.cues
         cue = cues[chain.next_index]
         self._add_line(chain.log_index, cue.actions, list=chain.list_name, cue_number=cue.number)
         chain.due_frame = chain.followed_layer = None

@@ -3,7 +3,9 @@
 The cue checks apply to these commands too, and match the exported ones with the replies.
 """
 
+import itertools
 from collections import defaultdict
+from dataclasses import replace
 from typing import NamedTuple, Optional
 
 from .cue_checks import normalize_actions
@@ -12,39 +14,63 @@ from .cue_lists import (
     ChainRunner,
     collect_layers,
     collect_played_layers,
+    find_cue_index,
+    map_playhead,
     play_list_to_cue,
     resolve_operation,
 )
 from .playback import Playback
-from .record import Violation, get_operation, has_level_action
+from .record import Violation, has_level_action
 
 # The restored state is compared this many frames after the command, to cover rates and fades.
 RESTORE_SAMPLE_FRAMES = (0, 1, 50)
 
 
 class Command(NamedTuple):
-    """An exported transport command. These sort in execution order."""
+    """One operation of an exported transport command. These sort in execution order."""
 
     frame: int
     log_index: int
+    operation_index: int
     request_id: str
     operation: dict
     # The cue that it must fire or stop, given the requests that precede it in the log.
     cue_index: Optional[int]
 
 
+def has_cues(cue_lists, operations):
+    return all(
+        find_cue_index(cue_lists[operation["list"]], operation["cue_number"]) is not None
+        for operation in operations
+        if operation.get("cue_number")
+    )
+
+
 def resolve_commands(record):
-    groups, playheads = record.group_attempts(), defaultdict(int)
-    for line in sorted(record.cues, key=lambda line: line["log_index"]):
-        if not (operation := get_operation(line)):
+    groups, playheads, cue_lists = record.group_attempts(), defaultdict(int), record.cue_lists
+    lines = {line["log_index"]: line for line in record.cues if "operations" in line}
+    for log_index in sorted([*lines, *record.show_loads]):
+        if log_index in record.show_loads:
+            for name, cues in record.show_loads[log_index].items():
+                playheads[name] = map_playhead(cue_lists[name], playheads[name], cues)
+            cue_lists = record.show_loads[log_index]
             continue
-        attempts, cue_index = groups.get(line["request_id"]), None
-        requested = attempts[0].operation if attempts else operation
-        if name := requested.get("list"):
-            cues = record.cue_lists[name]
-            cue_index, playheads[name] = resolve_operation(cues, playheads[name], requested)
-        entry = (line["assigned_frame"], line["log_index"], line["request_id"])
-        yield Command(*entry, operation, cue_index)
+        line = lines[log_index]
+        attempts = groups.get(line["request_id"])
+        requested_operations = (attempts[0].request if attempts else line)["operations"]
+        if not has_cues(cue_lists, requested_operations):
+            continue
+        for index, (requested, operation) in enumerate(
+            zip(requested_operations, line["operations"])
+        ):
+            cue_index = None
+            if requested["verb"] == "start_performance":
+                playheads.clear()
+            if name := requested.get("list"):
+                cues = cue_lists[name]
+                cue_index, playheads[name] = resolve_operation(cues, playheads[name], requested)
+            entry = (line["assigned_frame"], log_index, index, line["request_id"])
+            yield Command(*entry, operation, cue_index)
 
 
 def check_command_counts(record, _ticks):
@@ -59,16 +85,39 @@ def check_command_counts(record, _ticks):
             yield Violation("too_few_commands", f"{names}: {command_count} < {min_count}")
 
 
-def check_selected_cues(record, _ticks):
+def check_operations(record, _ticks):
     groups = record.group_attempts()
+    for line in record.cues:
+        operations = line.get("operations", [])
+        if not has_cues(record.get_cue_lists(line["log_index"]), operations):
+            yield Violation("unknown_cue_accepted", str(line))
+        for attempt in groups.get(line["request_id"], [])[:1]:
+            requested = attempt.request.get("operations", [])
+            if len(requested) != len(operations) or not all(
+                sent.items() <= exported.items() for sent, exported in zip(requested, operations)
+            ):
+                yield Violation("operation_differs", f"{attempt} was exported as {operations}")
+
+
+def check_unknown_cues(record, _ticks):
+    for attempt in record.attempts:
+        if attempt.is_final and attempt.reply.get("reason") == "unknown_cue":
+            cue_lists = record.get_cue_lists(attempt.reply["log_index"])
+            if has_cues(cue_lists, attempt.request["operations"]):
+                yield Violation("known_cue_refused", str(attempt))
+
+
+def check_selected_cues(record, _ticks):
+    replies = defaultdict(list)
+    for attempt in record.attempts:
+        if attempt.is_released:
+            replies[attempt.reply["log_index"], 0].append(attempt.reply)
     for command in resolve_commands(record):
-        operation, attempts = command.operation, groups.get(command.request_id, [])
-        if attempts and not attempts[0].operation.items() <= operation.items():
-            yield Violation("operation_differs", f"{attempts[0]} was exported as {operation}")
-        elif operation["verb"] in FIRING_VERBS:
-            cues, index = record.cue_lists[operation["list"]], command.cue_index
-            expected_number = None if index is None else cues[index].number
-            results = [operation] + [attempt.reply for attempt in attempts if attempt.is_released]
+        operation, index = command.operation, command.cue_index
+        if operation["verb"] in FIRING_VERBS:
+            cues = record.get_cue_lists(command.log_index)[operation["list"]]
+            expected_number = None if index in (None, len(cues)) else cues[index].number
+            results = [operation] + replies[command.log_index, command.operation_index]
             if any((result.get("cue_number") or None) != expected_number for result in results):
                 yield Violation("wrong_playhead", f"expected cue {expected_number}: {command}")
 
@@ -87,7 +136,7 @@ def group_actions_by_surface(line):
 
 def check_chains(record, _ticks):
     runner = ChainRunner(record)
-    for frame, log_index, _, operation, cue_index in sorted(resolve_commands(record)):
+    for frame, log_index, _, _, operation, cue_index in sorted(resolve_commands(record)):
         runner.advance_to_entry(frame, log_index)
         runner.apply_command(log_index, operation["verb"], operation.get("list"), cue_index)
     runner.finish_chains()
@@ -96,14 +145,17 @@ def check_chains(record, _ticks):
         for line in record.generated_lines
         if line["request_id"] and "operations" not in line and not has_level_action(line)
     ]
-    expected_steps = {get_step_key(line): line for line in runner.lines}
+    expected_steps = defaultdict(list)
+    for line in runner.lines:
+        expected_steps[get_step_key(line)].append(line)
     for step in steps:
-        expected_step = expected_steps.pop(get_step_key(step), None)
+        candidates = expected_steps[get_step_key(step)]
+        expected_step = candidates.pop(0) if candidates else None
         if expected_step is None:
             yield Violation("chain_cue_unexpected", str(step))
         elif group_actions_by_surface(step) != group_actions_by_surface(expected_step):
             yield Violation("chain_actions_differ", f"{step}, expected {expected_step}")
-    for step in expected_steps.values():
+    for step in itertools.chain(*expected_steps.values()):
         yield Violation("chain_cue_missing", str(step))
 
 
@@ -120,9 +172,11 @@ def check_restored_layers(record, _ticks):
         operation, cue_index = command.operation, command.cue_index or 0
         if operation["verb"] not in ("goto", "back"):
             continue
-        cues = record.cue_lists[operation["list"]]
+        cue_lists = record.get_cue_lists(command.log_index)
+        cues = cue_lists[operation["list"]]
         line = {"assigned_frame": command.frame, "log_index": 0, "operations": [operation]}
-        expected_state = play_list_to_cue(record, operation["list"], cue_index)
+        single_show_record = replace(record, cue_lists=cue_lists, show_loads={})
+        expected_state = play_list_to_cue(single_show_record, operation["list"], cue_index)
         expected_hashes = sample_content_hashes(record, *expected_state)
         if collect_layers(operation.get("layers", [])) != collect_played_layers(cues):
             yield Violation("wrong_restored_layers", str(command))
@@ -132,6 +186,8 @@ def check_restored_layers(record, _ticks):
 
 LIST_CHECKS = (
     check_command_counts,
+    check_operations,
+    check_unknown_cues,
     check_selected_cues,
     check_chains,
     check_restored_layers,

@@ -4,11 +4,12 @@ from dataclasses import dataclass, field
 from fractions import Fraction
 from typing import NamedTuple, Optional
 
+PERFORMANCE_VERBS = ("start_performance", "end_performance")
+
 
 def get_operation(request_or_line):
-    """Returns the only operation of a transport command, or an empty one for anything else."""
-    (operation,) = request_or_line.get("operations", [{}])
-    return operation
+    """Returns the first operation of a transport command, or an empty one for anything else."""
+    return request_or_line.get("operations", [{}])[0]
 
 
 def has_level_action(line):
@@ -146,9 +147,11 @@ class Record:
     outages: list = field(default_factory=list)
     # Disjoint (start_ns, end_ns) pairs in ascending order.
     stalls: list = field(default_factory=list)
-    # The loaded show: the `ListCue`s of each list, and the consoles of its only console group.
+    # The first show: the `ListCue`s of each list, and the consoles of its only console group.
     cue_lists: dict = field(default_factory=dict)
     console_group: list = field(default_factory=list)
+    # The cue lists of each later show load, by its log index in ascending order.
+    show_loads: dict = field(default_factory=dict)
     # For each tuple of consoles, the minimum number of acknowledged transport commands.
     min_command_counts: dict = field(default_factory=dict)
     # OSC attempts without a reply. Their request ids are unknown.
@@ -170,6 +173,11 @@ class Record:
     @property
     def list_cue_lines(self):
         return [line for line in self.generated_lines if "cue_number" in line]
+
+    def get_cue_lists(self, log_index):
+        """Returns the show against which the entry at `log_index` is resolved."""
+        load_index = max((index for index in self.show_loads if index < log_index), default=0)
+        return self.show_loads.get(load_index, self.cue_lists)
 
     def group_attempts(self):
         """Returns the attempts of each request id in the order sent."""

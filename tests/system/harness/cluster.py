@@ -21,6 +21,7 @@ HTTP_TIMEOUT_S = 3
 # No network fault matches this source address.
 OBSERVER_HOST = "127.0.0.1"
 TMPFS_BYTES = 1 << 30
+NO_REAL_TIME_PREFIX = "nice -n -20 prlimit --rtprio=0 setpriv --bounding-set=-sys_nice".split()
 
 
 def run_cuelock(*arguments, expected_status=0, stdin_text=""):
@@ -39,19 +40,21 @@ def run_cuelock(*arguments, expected_status=0, stdin_text=""):
 
 
 class Cluster:
-    def __init__(self, directory, surface_count, voter_count=5, frame_rate="60"):
+    def __init__(self, directory, surface_count, voter_count=5, frame_rate="60", spare_count=0):
         options = ["--surfaces", surface_count, "--voters", voter_count, "--frame-rate", frame_rate]
-        run_cuelock("init", directory, "--assets", 4, *options)
+        run_cuelock("init", directory, "--assets", 4, "--spares", spare_count, *options)
         self.directory = directory
         nodes = json.loads(run_cuelock("nodes", directory, "--json").stdout)
         self.nodes = {node["name"]: node for node in nodes}
         self.voters = [node["name"] for node in nodes if node["role"] == "voter"]
         self.players = [node["name"] for node in nodes if node["role"] == "player"]
         self.surfaces = list(dict.fromkeys(self.nodes[name]["surface"] for name in self.players))
+        self.spares = [f"spare-{index}" for index in range(spare_count)]
         self.token = (directory / "operator.token").read_text().strip()
         self.processes = {}
         self._mounts = []
-        self._node_directories = dict.fromkeys(self.nodes, directory)
+        self._command_prefixes = {}
+        self._node_directories = dict.fromkeys([*self.nodes, *self.spares], directory)
         (directory / "logs").mkdir(exist_ok=True)
 
     def close(self):
@@ -83,6 +86,10 @@ class Cluster:
         self._node_directories.update(dict.fromkeys(names, directory))
         return directory
 
+    def lower_voter_priority(self):
+        """Voters that start later cannot preempt players, as if they had their own hosts."""
+        self._command_prefixes = dict.fromkeys(self.voters, NO_REAL_TIME_PREFIX)
+
     def get_log_path(self, name):
         return self.directory / "logs" / f"{name}.log"
 
@@ -90,7 +97,8 @@ class Cluster:
         for name in names:
             assert name not in self.processes, f"{name} is already running"
             with self.get_log_path(name).open("a") as log:
-                command = [BINARY, "node", self._node_directories[name], name]
+                prefix = self._command_prefixes.get(name, [])
+                command = [*prefix, BINARY, "node", self._node_directories[name], name]
                 self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
 
     def signal_nodes(self, names, signal_number):
@@ -142,9 +150,12 @@ class Cluster:
             address, timeout=HTTP_TIMEOUT_S, source_address=(source_host, 0)
         )
 
-    def send_http_request(self, name, method, path, body=None, token=None):
+    def send_http_request(
+        self, name, method, path, body=None, token=None, timeout_s=HTTP_TIMEOUT_S
+    ):
         """Returns the HTTP status and the JSON reply of one request, without recording them."""
         with closing(self.create_connection(name)) as connection:
+            connection.timeout = timeout_s
             headers = {"Authorization": f"Bearer {token or self.token}"}
             connection.request(method, path, body, headers)
             response = connection.getresponse()

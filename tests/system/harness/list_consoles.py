@@ -1,5 +1,6 @@
 """Consoles that send transport commands through WebSocket and OSC, and record each attempt."""
 
+import socket
 import time
 
 import websocket
@@ -8,7 +9,7 @@ from checker.record import Attempt
 
 from .cluster import HTTP_TIMEOUT_S
 from .console import Console
-from .protocols import OscClient
+from .protocols import OscClient, add_length_prefix, decode_osc, encode_bundle, encode_osc
 from .websocket_client import WebSocketClient
 
 OSC_ADDRESSES = {
@@ -26,6 +27,11 @@ def format_osc_address(operation):
     default = "/{verb}/{cue_number}" if "cue_number" in operation else "/{verb}"
     prefix = "/list/{list}" if "list" in operation else ""
     return (prefix + OSC_ADDRESSES.get(operation["verb"], default)).format(**operation)
+
+
+def encode_operations(operations):
+    messages = [encode_osc(format_osc_address(operation)) for operation in operations]
+    return encode_bundle(messages) if len(messages) > 1 else messages[0]
 
 
 class WebSocketConsole(Console):
@@ -54,18 +60,35 @@ class OscConsole(Console):
         self.unanswered_attempts = []
         self._cluster = cluster
 
-    def send_datagram(self, voter, operation):
+    def send_operations(self, voter, operations):
         """Returns the attempt. Each has its own port, so a late reply cannot match another."""
-        request = {"console": self.name, "operations": [operation]}
+        request = {"console": self.name, "operations": operations}
         sent_at_ns = time.monotonic_ns()
         try:
-            with OscClient(self._cluster.get_osc_address(voter), self.host) as client:
-                client.settimeout(HTTP_TIMEOUT_S)
-                client.send_message("/alwaysReply", 1)
-                reply = client.request_result(format_osc_address(operation))
+            reply = self._request_result(self._cluster.get_osc_address(voter), operations)
             request["request_id"] = reply["request_id"]
         except OSError:
             reply = None
         attempt = Attempt(voter, request, sent_at_ns, time.monotonic_ns(), reply)
         (self.attempts if reply else self.unanswered_attempts).append(attempt)
         return attempt
+
+    def _request_result(self, address, operations):
+        with OscClient(address, self.host) as client:
+            client.settimeout(HTTP_TIMEOUT_S)
+            client.send_message("/alwaysReply", 1)
+            client.send(encode_operations(operations))
+            return client.receive_value(f"/reply{format_osc_address(operations[0])}")["data"]
+
+
+class OscTcpConsole(OscConsole):
+    def _request_result(self, address, operations):
+        with OscClient(address, self.host, socket.SOCK_STREAM) as client:
+            client.settimeout(HTTP_TIMEOUT_S)
+            packets = [encode_osc("/alwaysReply", 1), encode_operations(operations)]
+            client.sendall(b"".join(map(add_length_prefix, packets)))
+            with client.makefile("rb") as stream:
+                packet = stream.read(int.from_bytes(stream.read(4)))
+        if not packet:
+            raise ConnectionError(f"{address} closed the connection without a reply")
+        return decode_osc(packet)[1]["data"]

@@ -40,12 +40,14 @@ FADER_INTERVAL_S = 1 / 20
 class ListShow(Show):
     """With `is_chase_steady`, nothing interrupts the chase, so every timecode cue must run."""
 
+    # Three operators, then the two consoles of the group.
+    CONSOLE_TYPES = (Console, WebSocketConsole, OscConsole, Console, OscConsole)
+
     def __init__(self, cluster, is_chase_steady, min_command_count):
         super().__init__(cluster)
-        console_types = [Console, WebSocketConsole, OscConsole, Console, OscConsole]
         self._operators = [
             console_type(cluster, index)
-            for index, console_type in enumerate(console_types, start=CONSOLE_COUNT + 1)
+            for index, console_type in enumerate(self.CONSOLE_TYPES, start=CONSOLE_COUNT + 1)
         ]
         self._is_chase_steady = is_chase_steady
         self._verb_weights = LIST_VERB_WEIGHTS | {"stop": 1}
@@ -107,7 +109,7 @@ class ListShow(Show):
         # No chain or timecode cue is left to run after the last recorded tick.
         generator = random.Random(0)
         wait_until(
-            lambda: self._resolve_operation(self.console, generator, {"verb": "panic"}).is_released,
+            lambda: self._resolve_command(self.console, generator, {"verb": "panic"}).is_released,
             "an acknowledged panic",
         )
         for console in self._operators:
@@ -115,9 +117,9 @@ class ListShow(Show):
                 self.record.unanswered_attempts += console.unanswered_attempts
         return super().check_promises()
 
-    def _list_attempts(self):
+    def list_attempts(self):
         attempts = [attempt for console in self._operators for attempt in console.attempts]
-        return super()._list_attempts() + attempts
+        return super().list_attempts() + attempts
 
     def _configure_inputs(self):
         hosts = ", ".join(f'{console.name} = "{console.host}"' for console in self._operators)
@@ -128,11 +130,14 @@ class ListShow(Show):
         with (self.cluster.directory / "cluster.toml").open("a") as cluster_file:
             print(*lines, sep="\n", file=cluster_file)
 
+    def _raise_errors(self):
+        for future in self._futures:
+            if future.done():
+                future.result()
+
     def _wait_for_commands(self, console_names, command_count, start_ns):
         def has_command_count():
-            for future in self._futures:
-                if future.done():
-                    future.result()
+            self._raise_errors()
             return command_count <= sum(
                 attempt.status == "acknowledged" and attempt.sent_at_ns >= start_ns
                 for console in self._operators
@@ -142,15 +147,15 @@ class ListShow(Show):
 
         wait_until(has_command_count, f"{command_count} acknowledged commands of {console_names}")
 
-    def _resolve_operation(self, console, generator, operation, **timing):
+    def _resolve_command(self, console, generator, *operations, **timing):
         """Returns the last attempt. The outcome of an unconfirmed OSC command is read by HTTP."""
         if isinstance(console, OscConsole):
-            attempt = console.send_datagram(generator.choice(console.voters), operation)
+            attempt = console.send_operations(generator.choice(console.voters), [*operations])
             if attempt.status != "unconfirmed":
                 return attempt
             request = attempt.request
         else:
-            request = console.make_request(operations=[operation], **timing)
+            request = console.make_request(operations=[*operations], **timing)
 
         def get_final_attempt():
             (attempt,) = console.send_requests(generator.choice(console.voters), [request])
@@ -172,21 +177,24 @@ class ListShow(Show):
             operation["cue_number"] = generator.choice(cues).number
         return operation
 
+    def _make_operations(self, generator):
+        return [self._make_operation(generator)]
+
     def _run_operator(self, index):
         generator = random.Random(index)
         while not self._is_stopping.wait(generator.uniform(0, 0.15)):
-            operation = self._make_operation(generator)
-            is_scheduled = operation["verb"] == "start"
+            operations = self._make_operations(generator)
+            is_scheduled = all(operation["verb"] == "start" for operation in operations)
             timing = {"delay_frames": generator.randint(3, 30)} if is_scheduled else {}
             timing["max_delay_frames"] = generator.choice([0, 60, 60, 60])
-            self._resolve_operation(self._operators[index], generator, operation, **timing)
+            self._resolve_command(self._operators[index], generator, *operations, **timing)
 
     def _run_console_group(self):
         """A main and a backup console send each GO, up to 30 ms apart and in either order."""
 
         def send_go(console, generator):
             time.sleep(generator.uniform(0, 0.03))
-            self._resolve_operation(console, generator, {"verb": "go", "list": "lighting"})
+            self._resolve_command(console, generator, {"verb": "go", "list": "lighting"})
 
         generators = [random.Random(3), random.Random(4)]
         while not self._is_stopping.wait(0.15):

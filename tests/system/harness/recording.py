@@ -74,11 +74,14 @@ def read_exports(cluster, record):
     header = next(reader)
     assert header == list(Row._fields), f"unexpected CSV header {header}"
     record.rows = [parse_row(fields) for fields in reader]
-    for voter in cluster.voters:
-        paths = sorted((cluster.get_data_directory(voter) / "cues").glob("*.log"))
-        assert paths, f"{voter} has no log segment"
-        content = b"".join(path.read_bytes() for path in paths)
-        record.stored_ids[voter] = {match.decode() for match in REQUEST_ID_PATTERN.findall(content)}
+    record.stored_ids = {voter: read_stored_ids(cluster, voter) for voter in cluster.voters}
+
+
+def read_stored_ids(cluster, voter):
+    paths = sorted((cluster.get_data_directory(voter) / "cues").glob("*.log"))
+    assert paths, f"{voter} has no log segment"
+    content = b"".join(path.read_bytes() for path in paths)
+    return {match.decode() for match in REQUEST_ID_PATTERN.findall(content)}
 
 
 def write_json_lines(path, objects):
@@ -86,9 +89,9 @@ def write_json_lines(path, objects):
 
 
 def write_verifier_inputs(cluster, record):
-    # The history format has no transport commands.
+    # The history format has no transport commands or show loads.
     attempts = [attempt for attempt in record.attempts if not attempt.operation]
-    is_complete = len(attempts) == len(record.attempts)
+    is_complete = len(attempts) == len(record.attempts) and not record.cue_lists
     history = [{"format": "cuelock-history", "version": 1, "complete": is_complete}]
     for attempt in attempts:
         line = {"type": "attempt", **vars(attempt)}

@@ -17,6 +17,7 @@ from .workload import BURST_CUE_COUNT, CONSOLE_COUNT, Workload
 # The workload never uses this layer, so a cue on it stays visible in every later content hash.
 TEST_LAYER = 7
 TEST_ASSET = "asset-1"
+MAX_REPEATED_COMMAND_COUNT = 500
 
 
 class Show:
@@ -115,7 +116,8 @@ class Show:
         """Declares an outage that lasts until each of `surfaces` has a standby again."""
         start_ns = time.monotonic_ns() - self.record.frame_ns
         yield
-        self.wait_past_frame(self.cluster.get_status()["show_frame"])
+        status = self.cluster.wait_for_status(lambda status: status["show_frame"], "the show time")
+        self.wait_past_frame(status["show_frame"])
         for surface in surfaces:
             self.cluster.wait_for_standby(surface)
         self.record.outages.append(Outage(surfaces, start_ns, time.monotonic_ns(), is_sink_paused))
@@ -129,7 +131,8 @@ class Show:
         self.workload.drain_consoles()
         self._repeat_cues()
         self._repeat_activations()
-        self.record.attempts = self._list_attempts()
+        self._repeat_commands()
+        self.record.attempts = self.list_attempts()
         replies = [attempt.reply for attempt in self.record.attempts if attempt.is_released]
         self.wait_past_frame(max(reply.get("assigned_frame", 0) for reply in replies))
         self.cluster.wait_for_redundancy()
@@ -137,6 +140,9 @@ class Show:
         self.end_nodes(list(self.cluster.processes), signal.SIGTERM)
         self.record.stalls = self.probe.collect_stalls()
         recording.write_verifier_inputs(self.cluster, self.record)
+        recording.write_json_lines(
+            self.cluster.directory / "attempts.jsonl", map(vars, self.record.attempts)
+        )
         recording.restore_frame_logs(self.cluster, self.erased_frame_logs)
         recording.read_exports(self.cluster, self.record)
         self.report = check_record(self.record)
@@ -144,7 +150,7 @@ class Show:
         recording.assert_verifier_agrees(self.cluster, self.record, self.report)
         return self.report
 
-    def _list_attempts(self):
+    def list_attempts(self):
         consoles = [*self.workload.consoles, self.console]
         return [attempt for console in consoles for attempt in console.attempts]
 
@@ -154,11 +160,22 @@ class Show:
             if "media_version" in request:
                 self.retry_requests([request], [voter])
 
+    def _repeat_commands(self):
+        """Sends a sample of the decided cancels and transport commands to another voter."""
+        attempts = [
+            attempt
+            for attempt in self.list_attempts()
+            if attempt.is_final and attempt.request.keys() & {"operations", "target_request_id"}
+        ]
+        voters = self.cluster.voters
+        for attempt in attempts[:: 1 + len(attempts) // MAX_REPEATED_COMMAND_COUNT]:
+            self.retry_requests([attempt.request], [voters[voters.index(attempt.voter) - 1]])
+
     def _repeat_cues(self):
         """Sends every cue that was not abandoned to another voter, until it has a final reply."""
         last_attempts = {
             attempt.request_id: attempt
-            for attempt in self._list_attempts()
+            for attempt in self.list_attempts()
             if "actions" in attempt.request and (attempt.is_final or attempt.status != "refused")
         }
         voters = self.cluster.voters

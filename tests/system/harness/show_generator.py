@@ -67,9 +67,14 @@ def format_cue(cue):
     return "\n".join(lines)
 
 
-def format_show(cue_lists, console_group):
+def format_show(cue_lists, console_group, show_name="generated"):
     group = format_inline_table({"name": "desks", "consoles": console_group})
-    lines = ["version = 1", 'name = "generated"', f"console_groups = [{group}]"]
+    lines = ["version = 1", f'name = "{show_name}"', f"console_groups = [{group}]"]
+    return "\n".join([*lines, format_lists(cue_lists)])
+
+
+def format_lists(cue_lists):
+    lines = []
     for name, cues in cue_lists.items():
         lines.append(f'[[lists]]\nname = "{name}"')
         if cues[0].trigger_ns is not None:

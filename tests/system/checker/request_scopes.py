@@ -1,0 +1,53 @@
+"""A change of performance makes every request id available again, except those of changes."""
+
+import math
+from bisect import bisect_left
+from collections import defaultdict
+
+from .media_checks import get_pending_interval
+from .record import PERFORMANCE_VERBS, get_operation
+
+
+class RequestScopes:
+    """Numbers the intervals between changes, and assigns each log entry to one of them."""
+
+    def __init__(self, record):
+        self._groups = record.group_attempts()
+        changes = [
+            cue for cue in record.cues if get_operation(cue).get("verb") in PERFORMANCE_VERBS
+        ]
+        self._changes = sorted((change["log_index"], change["request_id"]) for change in changes)
+        log_indexes = defaultdict(set)
+        for cue in record.cues:
+            log_indexes[cue["request_id"]].add(cue["log_index"])
+        for attempt in record.attempts:
+            if attempt.is_final:
+                log_indexes[attempt.request_id].add(attempt.reply.get("log_index", 0))
+        self._scopes = {}
+        for request_id in log_indexes.keys() - {change["request_id"] for change in changes}:
+            scope = -1
+            for log_index in sorted(log_indexes[request_id]):
+                min_scope, max_scope = self._find_scope_range(request_id, log_index)
+                scope = min(max(scope + 1, min_scope), max_scope)
+                self._scopes[request_id, log_index] = scope
+
+    def get_key(self, request_id, reply_or_line):
+        """Returns a key that at most one log entry may have."""
+        return request_id, self._scopes.get((request_id, reply_or_line.get("log_index")), 0)
+
+    def _find_scope_range(self, request_id, log_index):
+        """An entry may precede a change with a lower index if both were pending together."""
+        send_times = [
+            attempt.sent_at_ns
+            for attempt in self._groups.get(request_id, [])
+            if not attempt.is_final or attempt.reply.get("log_index") == log_index
+        ]
+        min_scope = max_scope = bisect_left(self._changes, (log_index,))
+        while min_scope > 0:
+            _, acknowledged_at_ns = get_pending_interval(
+                self._groups[self._changes[min_scope - 1][1]]
+            )
+            if acknowledged_at_ns < min(send_times, default=math.inf):
+                break
+            min_scope -= 1
+        return min_scope, max_scope

@@ -1,0 +1,23 @@
+"""Show loads, changes of performance, several operations and OSC over TCP while nodes fail."""
+
+import time
+
+from checker.record import PERFORMANCE_VERBS, get_operation
+from harness import faults
+
+
+def test_loads_and_performances_under_mixed_faults(unstarted_changing_show, scale):
+    show, cluster = unstarted_changing_show, unstarted_changing_show.cluster
+    min_count = 3 * scale.repeat_count
+    show.start_load()
+    faults.inject_random_faults(show, 5, scale.random_fault_count // 4)
+    for _ in range(scale.random_fault_count // 4):
+        cluster.wait_for_redundancy()
+        with faults.kill_nodes(show, [cluster.wait_for_leader()]):
+            time.sleep(0.2)
+    show.wait_for_loads(min_count)
+    show.check_promises()
+    show.figures.update({f"loads_{status}": count for status, count in show.load_counts.items()})
+    lines = show.record.cues
+    assert sum(get_operation(line).get("verb") in PERFORMANCE_VERBS for line in lines) >= min_count
+    assert sum(len(line.get("operations", [])) > 1 for line in lines) >= min_count
