@@ -12,7 +12,7 @@
 namespace cuelock {
 namespace {
 
-constexpr std::int64_t kFormatVersion = 2;
+constexpr std::int64_t kManifestFileVersion = 2;
 
 MediaAsset read_asset(const TableReader& table) {
   table.reject_unknown_keys(
@@ -64,7 +64,7 @@ Result<Manifest> read_manifest_file(const std::filesystem::path& directory) {
       root.reject_key("media_version", "does not match this file, which was edited or is corrupt");
     }
   };
-  return read_toml_file(directory / kManifestFileName, kFormatVersion, read_root).map([&] {
+  return read_toml_file(directory / kManifestFileName, kManifestFileVersion, read_root).map([&] {
     return std::move(manifest);
   });
 }
@@ -73,8 +73,8 @@ void write_manifest_file(const std::filesystem::path& directory, const Manifest&
   std::string text = fmt::format(
       "# Generated with the media. Do not edit.\n"
       "version = {}\nmedia_version = \"{}\"\nchunk_table_hash = \"{}\"\nframe_rate = \"{}\"\n",
-      kFormatVersion, format_media_version(manifest.compute_version()), manifest.chunk_table_hash,
-      format_frame_rate(manifest.frame_rate));
+      kManifestFileVersion, format_media_version(manifest.compute_version()),
+      manifest.chunk_table_hash, format_frame_rate(manifest.frame_rate));
   for (const MediaAsset& asset : manifest.assets) text += format_asset(asset);
   write_file(directory / kManifestFileName, text);
 }

@@ -12,7 +12,7 @@ namespace fs = std::filesystem;
 
 /// Written last, so a version without it is incomplete.
 constexpr std::string_view kStagedFileName = "staged.toml";
-constexpr std::int64_t kFormatVersion = 1;
+constexpr std::int64_t kStagedFileVersion = 1;
 
 /// Pairs of a sequence number and a version.
 std::set<std::pair<std::int64_t, MediaVersion>> read_staged_files(const ClusterConfig& config) {
@@ -23,7 +23,7 @@ std::set<std::pair<std::int64_t, MediaVersion>> read_staged_files(const ClusterC
     const auto version = parse_media_version(entry.path().filename().string());
     if (!version) continue;
     std::ignore = read_toml_file(
-        entry.path() / kStagedFileName, kFormatVersion, [&](const TableReader& root) {
+        entry.path() / kStagedFileName, kStagedFileVersion, [&](const TableReader& root) {
           staged.emplace(root.get_integer("sequence", {1, INT32_MAX}), *version);
         });
   }
@@ -52,7 +52,7 @@ void publish_media_version(const ClusterConfig& config, MediaVersion version) {
   if (is_initial_version(config, version)) return;
   const auto staged = read_staged_files(config);
   write_file(get_version_directory(config, config.directory, version) / kStagedFileName,
-             fmt::format("version = {}\nsequence = {}\n", kFormatVersion,
+             fmt::format("version = {}\nsequence = {}\n", kStagedFileVersion,
                          staged.empty() ? 1 : staged.rbegin()->first + 1));
 }
 

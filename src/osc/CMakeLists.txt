@@ -1,2 +1,3 @@
 cuelock_add_component(osc DEPENDS cuelock_adapter PkgConfig::lo)
 target_compile_definitions(cuelock_osc PRIVATE CUELOCK_VERSION="${PROJECT_VERSION}")
+set_target_properties(osc_test PROPERTIES UNITY_BUILD ON)
