@@ -1,6 +1,7 @@
 #include "cli/command.h"
 
 #include <boost/json/serialize.hpp>
+#include <cstdlib>
 #include <iostream>
 
 namespace cuelock {
@@ -19,6 +20,16 @@ std::string check_not_empty(const std::string& text) {
   return text.empty() ? "the value is empty; expected a number" : "";
 }
 
+/// CLI11's `envname` also applies to the subcommands that were not selected, which would overwrite
+/// a `directory` that they share with the selected one.
+void add_directory_option(CLI::App& command, const std::string& names,
+                          std::filesystem::path& directory) {
+  if (const char* const value = std::getenv("CUELOCK_CLUSTER")) directory = value;
+  command.add_option(names, directory, "Cluster directory (default: $CUELOCK_CLUSTER)")
+      ->type_name("DIR")
+      ->required(directory.empty());
+}
+
 }  // namespace
 
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
@@ -31,15 +42,16 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
   });
 }
 
-void add_directory_argument(CLI::App& command, std::filesystem::path& directory) {
+void add_required_directory_argument(CLI::App& command, std::filesystem::path& directory) {
   command.add_option("DIR", directory, "Cluster directory")->type_name("")->required();
 }
 
 void add_cluster_option(CLI::App& command, std::filesystem::path& directory) {
-  command.add_option("--cluster", directory, "Cluster directory")
-      ->type_name("DIR")
-      ->envname("CUELOCK_CLUSTER")
-      ->required();
+  add_directory_option(command, "--cluster", directory);
+}
+
+void add_directory_argument(CLI::App& command, std::filesystem::path& directory) {
+  add_directory_option(command, "DIR,--cluster", directory);
 }
 
 void add_json_flag(CLI::App& command, bool& json) {

@@ -37,10 +37,12 @@ using CommandHandler = std::function<Result<ExitStatus>()>;
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
                       CommandHandler handler);
 
-/// The required positional argument DIR.
-void add_directory_argument(CLI::App& command, std::filesystem::path& directory);
+/// The positional argument DIR, without a default.
+void add_required_directory_argument(CLI::App& command, std::filesystem::path& directory);
 /// The required option --cluster DIR, which defaults to CUELOCK_CLUSTER.
 void add_cluster_option(CLI::App& command, std::filesystem::path& directory);
+/// The same option, which may also be given as a positional argument.
+void add_directory_argument(CLI::App& command, std::filesystem::path& directory);
 void add_json_flag(CLI::App& command, bool& json);
 
 /// Applies to all subcommands. By default CLI11 reads "010" as 8, "" as 0, and an unsigned "-1" as

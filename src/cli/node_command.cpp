@@ -40,7 +40,7 @@ void add_node_command(CLI::App& program) {
   CLI::App& command = add_command(program, "node", "Run one node in the foreground",
                                   [arguments] { return run_named_node(*arguments); });
   command.footer("The node logs to standard error and runs until SIGINT or SIGTERM.");
-  add_directory_argument(command, arguments->directory);
+  add_required_directory_argument(command, arguments->directory);
   command
       .add_option("NAME", arguments->name,
                   "A node or a spare, such as voter-0, sink or surface-0-a")

@@ -51,6 +51,9 @@ Result<ExitStatus> run_status(const StatusArguments& arguments) {
     return make_error("--node is \"{}\"; it must be sink, or voter-0 to voter-{}",
                       arguments.node_name, rig.voter_count - 1);
   }
+  if (arguments.wait_condition == "redundant" && rig.voter_count == 1) {
+    return report_failure("a cluster with 1 voter is never redundant; use --wait ready");
+  }
   const ClusterClient client(*config);
   if (!arguments.watch) return print_status(fetch_status(client, node, arguments), arguments, rig);
   const TerminationSignal termination;
@@ -66,7 +69,7 @@ void add_status_command(CLI::App& program) {
   auto arguments = std::make_shared<StatusArguments>();
   CLI::App& command = add_command(program, "status", "Show the leader, the surfaces and any alarms",
                                   [arguments] { return run_status(*arguments); });
-  add_cluster_option(command, arguments->directory);
+  add_directory_argument(command, arguments->directory);
   add_json_flag(command, arguments->json);
   command.add_option("--node", arguments->node_name, "Ask this voter, or sink")->type_name("NAME");
   command.add_option("--wait", arguments->wait_condition, "First wait for this condition")
@@ -79,7 +82,7 @@ void add_status_command(CLI::App& program) {
   command.add_flag("--watch", arguments->watch, "Repeat twice a second until interrupted")
       ->excludes("--wait");
   command.footer(R"(Examples:
-  cuelock status --cluster arena
+  cuelock status --cluster rig
   cuelock status --watch
   cuelock status --node sink --json
   cuelock status --wait redundant --timeout 10)");

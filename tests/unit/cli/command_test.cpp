@@ -44,8 +44,29 @@ TEST_F(CommandTest, ClusterOptionOverridesTheEnvironment) {
   EXPECT_EQ(directory, "from-environment");
   program.parse("run --cluster 'with space'");
   EXPECT_EQ(directory, "with space");
+}
+
+TEST_F(CommandTest, SiblingCommandDoesNotOverwriteTheClusterOption) {
+  add_cluster_option(*program.add_subcommand("sibling"), directory);
+  program.parse("run --cluster from-option");
+  EXPECT_EQ(directory, "from-option");
+}
+
+TEST_F(CommandTest, ClusterOptionIsRequiredWithoutTheEnvironment) {
   ::unsetenv("CUELOCK_CLUSTER");
-  EXPECT_THROW(program.parse("run"), CLI::RequiredError);
+  std::filesystem::path other_directory;
+  add_cluster_option(*program.add_subcommand("other"), other_directory);
+  EXPECT_THROW(program.parse("other"), CLI::RequiredError);
+}
+
+TEST_F(CommandTest, DirectoryIsAnArgumentAnOptionOrTheEnvironment) {
+  add_directory_argument(*program.add_subcommand("verify"), directory);
+  program.parse("verify");
+  EXPECT_EQ(directory, "from-environment");
+  program.parse("verify from-argument");
+  EXPECT_EQ(directory, "from-argument");
+  program.parse("verify --cluster from-option");
+  EXPECT_EQ(directory, "from-option");
 }
 
 TEST_F(CommandTest, IntegersAreDecimal) {
