@@ -1,3 +1,5 @@
+#include <boost/algorithm/string.hpp>
+#include <charconv>
 #include <memory>
 
 #include "cli/commands.h"
@@ -8,11 +10,29 @@ namespace {
 
 struct InitArguments {
   std::filesystem::path directory;
+  std::string surfaces = std::to_string(InitOptions().surface_count);
   std::string frame_rate = format_frame_rate(FrameRate());
   InitOptions options;
 };
 
+/// `text` is a count, or names separated by commas.
+Result<> parse_surfaces(const std::string& text, InitOptions& options) {
+  if (!boost::all(text, boost::is_digit())) {
+    boost::split(options.surface_names, text, boost::is_any_of(","));
+    for (std::string& name : options.surface_names) boost::trim(name);
+    options.surface_count = options.surface_names.size();
+  } else if (std::from_chars(text.data(), text.data() + text.size(), options.surface_count).ec !=
+             std::errc()) {
+    return make_error("--surfaces is {:?}; expected names, or a count from 1 to {}", text,
+                      kMaxSurfaceCount);
+  }
+  return {};
+}
+
 Result<ExitStatus> run_init(InitArguments arguments) {
+  if (const auto parsed = parse_surfaces(arguments.surfaces, arguments.options); !parsed) {
+    return tl::unexpected(parsed.error());
+  }
   const auto frame_rate = parse_frame_rate(arguments.frame_rate);
   if (!frame_rate) return make_error("--frame-rate: {}", frame_rate.error().message);
   arguments.options.frame_rate = *frame_rate;
@@ -36,9 +56,11 @@ void add_init_command(CLI::App& program) {
   command.footer(
       "DIR must be missing or empty. Every node gets a loopback address; for several machines,\n"
       "use `cuelock rig generate`.\n\n"
-      "Example: cuelock init rig --surfaces 4 --voters 3 --frame-rate 59.94");
-  add_directory_argument(command, arguments->directory);
-  command.add_option("--surfaces", options.surface_count, "Surfaces, each with two players")
+      "Example: cuelock init rig --surfaces upstage,floor --voters 3 --frame-rate 59.94");
+  add_required_directory_argument(command, arguments->directory);
+  command
+      .add_option("--surfaces", arguments->surfaces,
+                  "A count or comma-separated names; each has two players")
       ->capture_default_str();
   command.add_option("--voters", options.voter_count, "Voters: 1, 3 or 5")->capture_default_str();
   command

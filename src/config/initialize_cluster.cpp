@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <random>
+#include <set>
 
 #include "config/manifest_file.h"
 #include "config/secrets.h"
 #include "media/sample_media.h"
 #include "showfile/show_file.h"
+#include "showfile/show_names.h"
 #include "storage/log_format.h"
 #include "system/files.h"
 
@@ -24,12 +26,34 @@ Result<> check_range(std::string_view option, Integer value, std::type_identity_
   return make_error("{} is {}; it must be from {} to {}", option, value, minimum, maximum);
 }
 
+Result<> validate_surface_names(const std::vector<std::string>& names) {
+  constexpr std::size_t kMaxSurfaceNameBytes = 64;
+  const auto is_permitted = [](unsigned char byte) {
+    return std::isalnum(byte) != 0 || byte == '-' || byte == '_';
+  };
+  std::set<std::string_view> used_names{kAllSurfacesName};
+  for (const std::string& name : names) {
+    if (name.empty() || name.size() > kMaxSurfaceNameBytes || name.starts_with('-') ||
+        !std::ranges::all_of(name, is_permitted)) {
+      return make_error(
+          "--surfaces has {:?}; a name must have 1 to {} ASCII letters, digits, '-' or '_', and "
+          "not start with '-'",
+          name, kMaxSurfaceNameBytes);
+    }
+    if (!used_names.insert(name).second) {
+      return make_error("--surfaces has {:?}, which is a duplicate or reserved", name);
+    }
+  }
+  return {};
+}
+
 Result<> validate_options(const InitOptions& options) {
   if (!is_valid_voter_count(options.voter_count)) {
     return make_error("--voters is {}; it must be 1, 3 or 5", options.voter_count);
   }
   for (const Result<>& result :
        {check_range("--surfaces", options.surface_count, 1, kMaxSurfaceCount),
+        validate_surface_names(options.surface_names),
         check_range("--spares", options.spare_count, 0, kMaxSpareCount),
         check_range("--assets", options.asset_count, 1, kMaxAssetCount),
         check_range("--media-bytes", options.media_bytes, 0, kMaxMediaBytes),
@@ -71,7 +95,8 @@ ClusterConfig make_local_config(const InitOptions& options) {
   rig.render_window = 1us * options.render_window_us;
   rig.lead_frames = options.lead_frames.value_or(get_default_lead_frames(options.frame_rate));
   for (std::size_t index = 0; index < options.surface_count; ++index) {
-    rig.surfaces.push_back({fmt::format("surface-{}", index)});
+    rig.surfaces.push_back({options.surface_names.empty() ? fmt::format("surface-{}", index)
+                                                          : options.surface_names.at(index)});
   }
   for (NodeId node; node.value < rig.get_node_count(); ++node) {
     config.nodes.push_back(make_default_node(rig, node));

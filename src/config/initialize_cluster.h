@@ -16,6 +16,8 @@ inline constexpr std::int64_t kMinSampleFrameCount = 600;
 /// The options of `cuelock init`.
 struct InitOptions {
   std::size_t surface_count = 48;
+  /// Empty for "surface-0" and up, or `surface_count` names.
+  std::vector<std::string> surface_names;
   std::size_t voter_count = kMaxVoterCount;
   FrameRate frame_rate;
   std::size_t asset_count = 16;

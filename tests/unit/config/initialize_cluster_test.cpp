@@ -114,5 +114,16 @@ TEST_F(InitializeClusterTest, RemovesOnlyWhatItCreatedAfterAWriteError) {
   EXPECT_TRUE(fs::is_empty(directory));
 }
 
+TEST_F(InitializeClusterTest, AcceptsOnlyValidSurfaceNames) {
+  for (const char* name : {"", "upstage", "all", "-a", "../floor", "stage left"}) {
+    options.surface_names = {"upstage", name};
+    EXPECT_THAT(get_error(options), HasSubstr(fmt::format("--surfaces has \"{}\"", name)));
+    EXPECT_FALSE(fs::exists(directory));
+  }
+  options.surface_names = {"upstage", "floor"};
+  EXPECT_TRUE(initialize_cluster(directory, options).value().find_node("floor-b"));
+  EXPECT_TRUE(fs::exists(directory / "media/floor-b/asset-0.media"));
+}
+
 }  // namespace
 }  // namespace cuelock
