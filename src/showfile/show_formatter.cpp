@@ -43,7 +43,15 @@ std::string format_time(std::int64_t frame_count, FrameRate rate) {
   return fmt::to_string(static_cast<double>(milliseconds) / 1000);
 }
 
-/// A group if one has exactly these surfaces, and otherwise names and ranges.
+/// Whether `next` follows `previous` both in the rig and by the number in its name.
+bool is_successor(SurfaceId previous, SurfaceId next, const Rig& rig) {
+  const auto [prefix, number] = split_numbered_name(rig.surfaces.at(previous.value).name);
+  return next == previous + 1 &&
+         split_numbered_name(rig.surfaces.at(next.value).name) == std::pair(prefix, number + 1);
+}
+
+/// A group if one has exactly these surfaces, and otherwise names. Only a long run of consecutive
+/// numbers becomes a range, which the parser refuses on a rig whose order changes its meaning.
 std::string format_surface_set(const SurfaceSet& surfaces, const std::vector<SurfaceGroup>& groups,
                                const Rig& rig) {
   const auto group = std::ranges::find(groups, surfaces, &SurfaceGroup::surfaces);
@@ -53,10 +61,13 @@ std::string format_surface_set(const SurfaceSet& surfaces, const std::vector<Sur
   std::vector<std::string> names;
   for (std::size_t first = 0; first < ids.size(); ++first) {
     std::size_t last = first;
-    while (last + 1 < ids.size() && ids[last + 1] == ids[last] + 1) ++last;
+    while (last + 1 < ids.size() && is_successor(ids[last], ids[last + 1], rig)) ++last;
+    if (last - first < kMaxStringsPerLine || is_ambiguous_range(ids[first], ids[last], rig)) {
+      last = first;
+    }
     std::string& name = names.emplace_back(rig.surfaces.at(ids[first].value).name);
     // Only a range can address a surface that is itself named "all".
-    if (last - first < 2 && name != kAllSurfacesName) continue;
+    if (last == first && name != kAllSurfacesName) continue;
     name.append(kRangeSeparator).append(rig.surfaces.at(ids[last].value).name);
     first = last;
   }

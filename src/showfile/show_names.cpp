@@ -2,12 +2,34 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <charconv>
 #include <filesystem>
 #include <set>
 
 #include "parsing/unicode.h"
 
 namespace cuelock {
+
+std::pair<std::string_view, std::uint64_t> split_numbered_name(std::string_view name) {
+  const std::size_t offset = name.find_last_not_of("0123456789") + 1;
+  std::uint64_t number = 0;
+  std::from_chars(name.begin() + offset, name.end(), number);
+  return {name.substr(0, offset), number};
+}
+
+bool is_ambiguous_range(SurfaceId first, SurfaceId last, const Rig& rig) {
+  const auto get_key = [&](SurfaceId id) {
+    return split_numbered_name(rig.surfaces[id.value].name);
+  };
+  const auto [minimum, maximum] = std::minmax({get_key(first), get_key(last)});
+  if (first == last || minimum.first != maximum.first) return false;
+  for (SurfaceId id; id.value < rig.surfaces.size(); ++id) {
+    const auto key = get_key(id);
+    if ((minimum <= key && key <= maximum) != (first <= id && id <= last)) return true;
+  }
+  return false;
+}
 
 template <typename Value>
 bool ShowNames::NameMap<Value>::add_name(const std::string& name, Value value) {
@@ -26,7 +48,7 @@ std::optional<Value> ShowNames::NameMap<Value>::find_value(const std::string& na
   return entry == folded_values_.end() ? std::nullopt : entry->second;
 }
 
-ShowNames::ShowNames(const Rig& rig) {
+ShowNames::ShowNames(const Rig& rig) : rig_(rig) {
   surface_sets_.add_name(std::string(kAllSurfacesName), rig.get_all_surfaces());
   for (SurfaceId id; id.value < rig.surfaces.size(); ++id) {
     surfaces_.add_name(rig.surfaces[id.value].name, id);
@@ -59,10 +81,22 @@ Result<SurfaceSet> ShowNames::find_range(const std::string& name) const {
   if (offset == std::string::npos) {
     return make_error("{:?} is not a surface, a group or \"all\"", name);
   }
-  const auto first = surfaces_.find_value(name.substr(0, offset));
-  const auto last = surfaces_.find_value(name.substr(offset + kRangeSeparator.size()));
-  if (!first || !last || *first > *last) {
+  const std::string first_name = name.substr(0, offset);
+  const std::string last_name = name.substr(offset + kRangeSeparator.size());
+  const auto first = surfaces_.find_value(first_name);
+  const auto last = surfaces_.find_value(last_name);
+  if (!first || !last) {
+    return make_error("{:?} in the range {:?} is not a surface", first ? last_name : first_name,
+                      name);
+  }
+  if (*first > *last) {
     return make_error("the range {:?} must name two surfaces in the order of the rig", name);
+  }
+  if (is_ambiguous_range(*first, *last, rig_)) {
+    return make_error(
+        "the range {:?} has other surfaces in the order of the rig than by their numbers; list the "
+        "names",
+        name);
   }
   SurfaceSet surfaces;
   for (SurfaceId id = *first; id <= *last; ++id) surfaces.insert(id);
@@ -70,16 +104,25 @@ Result<SurfaceSet> ShowNames::find_range(const std::string& name) const {
 }
 
 Result<AssetId> ShowNames::find_asset(const std::string& name) const {
-  auto asset = assets_.find_value(name);
+  if (const auto asset = assets_.find_value(name)) return *asset;
   // Any other suffix, such as ".v2" or ".final", may denote another asset.
   static const std::set<std::string> kExtensions{".avi", ".jpg", ".m4v", ".mkv", ".mov",
                                                  ".mp4", ".mxf", ".png", ".webm"};
   const std::string extension = std::filesystem::path(name).extension();
-  if (!asset && kExtensions.contains(fold_case(extension))) {
-    asset = assets_.find_value(name.substr(0, name.size() - extension.size()));
-  }
-  if (!asset) return make_error("{:?} is not an asset of any staged media version", name);
-  return *asset;
+  std::string stem = name;
+  if (kExtensions.contains(fold_case(extension))) stem.resize(name.size() - extension.size());
+  if (const auto asset = assets_.find_value(stem)) return *asset;
+  std::ranges::replace(stem, '\\', '/');
+  if (const auto asset = assets_.find_value(stem)) return *asset;
+
+  const std::string suffix = "/" + fold_case(stem.substr(stem.rfind('/') + 1));
+  const auto similar = std::ranges::find_if(rig_.assets, [&](const Asset& asset) {
+    return fold_case("/" + asset.name).ends_with(suffix);
+  });
+  return make_error("{:?} is not an asset of any staged media version; {}", name,
+                    similar == rig_.assets.end()
+                        ? "see `cuelock media list` and `cuelock media stage`"
+                        : fmt::format("did you mean {:?}?", similar->name));
 }
 
 }  // namespace cuelock

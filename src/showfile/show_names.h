@@ -11,9 +11,16 @@ namespace cuelock {
 inline constexpr std::string_view kAllSurfacesName = "all";
 inline constexpr std::string_view kRangeSeparator = "..";
 
+/// {"wall-", 12} for "wall-12". A name without a number has 0.
+[[nodiscard]] std::pair<std::string_view, std::uint64_t> split_numbered_name(std::string_view name);
+/// Whether `first` and `last` differ only in their numbers, and the order of `rig` puts other
+/// surfaces between them than the numbers do.
+[[nodiscard]] bool is_ambiguous_range(SurfaceId first, SurfaceId last, const Rig& rig);
+
 /// Resolves the names that people type in a show file or a cue sheet.
 class ShowNames {
  public:
+  /// `rig` must outlive this object.
   explicit ShowNames(const Rig& rig);
 
   /// Fails if the name is in use.
@@ -38,6 +45,7 @@ class ShowNames {
 
   [[nodiscard]] Result<SurfaceSet> find_range(const std::string& name) const;
 
+  const Rig& rig_;
   NameMap<SurfaceId> surfaces_;
   NameMap<SurfaceSet> surface_sets_;
   NameMap<AssetId> assets_;

@@ -199,11 +199,14 @@ class SpreadsheetReader {
 
   [[nodiscard]] SheetCell get_required_cell(SheetColumn column, std::string_view name) const {
     const SheetCell cell = get_cell(column);
-    if (!columns_.has_column(column)) {
-      get_cell(kNumber).reject_value(fmt::format("this row's action requires a column {:?}", name));
-    }
-    if (cell.is_empty()) cell.reject_value("this row's action requires a value");
-    return cell;
+    if (!cell.is_empty()) return cell;
+    // The value may be under a header that is not recognized.
+    const auto headers = columns_.list_ignored_headers();
+    const auto hint =
+        headers.empty() ? "" : fmt::format("; ignored the columns {:?}", fmt::join(headers, ", "));
+    if (columns_.has_column(column)) cell.reject_value("this row's action requires a value" + hint);
+    get_cell(kNumber).reject_value(
+        fmt::format("this row's action requires a column {:?}{}", name, hint));
   }
 
   [[nodiscard]] Action read_action() const {
@@ -237,7 +240,11 @@ class SpreadsheetReader {
     std::vector<std::string> names;
     boost::split(names, cell.get_text(), boost::is_any_of(" ,;+|\n"));
     std::erase(names, "");
-    return cell.require_value(names_.find_surfaces(names));
+    auto surfaces = names_.find_surfaces(names);
+    if (!surfaces && options_.base.surface_groups.empty()) {
+      surfaces.error().message += "; groups require --base, such as --base DIR/show.toml";
+    }
+    return cell.require_value(surfaces);
   }
 
   /// The author of a fade time on a `play` row expects a fade, which ignoring it would lose.

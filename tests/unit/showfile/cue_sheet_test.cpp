@@ -218,5 +218,25 @@ RC_GTEST_PROP(CueSheetTest, RefusesADamagedSheetOrWritesALoadableShow, ()) {
   }
 }
 
+TEST(CueSheetTest, ImportsTheSmallExampleOnFourSurfaces) {
+  Rig rig = make_arena_rig();
+  rig.surfaces.resize(4);
+  EXPECT_EQ(get_error(import_cue_sheet(read_source_file("examples/club.csv"), rig, {})),
+            "accepted");
+}
+
+TEST(CueSheetTest, SuggestsTheCauseOfAnUnknownName) {
+  Rig rig = make_arena_rig();
+  rig.assets[3].name = "Act 1/Intro";
+  for (const auto& [text, expected] :
+       {std::pair{"Cue,Surfaces,Clip\n1,all,Act 1\\Intro.mov", "accepted"},
+        {"Cue,Surfaces,Clip\n1,all,intro.mov", "did you mean \"Act 1/Intro\""},
+        {"Cue,Surfaces,Clip\n1,all,Outro", "cuelock media stage"},
+        {"Cue,Surfaces,Video\n1,all,asset-0", "ignored the columns \"Video\""},
+        {"Cue,Surfaces,Clip\n1,stage,asset-0", "--base"}}) {
+    EXPECT_THAT(get_error(import_cue_sheet(text, rig, {})), HasSubstr(expected));
+  }
+}
+
 }  // namespace
 }  // namespace cuelock

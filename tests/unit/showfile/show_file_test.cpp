@@ -204,5 +204,24 @@ RC_GTEST_PROP(ShowFileTest, RefusesADamagedFileOrExportsItExactly, ()) {
   }
 }
 
+TEST(ShowFileTest, FormattedSurfacesDoNotDependOnTheOrderOfTheRig) {
+  Rig rig = make_arena_rig();
+  rig.surfaces[20].name = "upstage";
+  rig.surfaces[21].name = "imag-left";
+  rig.surfaces[22].name = "imag-right";
+  const auto format_range = [&](const std::string& range) {
+    return format_show(
+        get_value(parse_cue("actions = [{type = 'stop', surfaces = '" + range + "'}]", rig)), rig);
+  };
+  EXPECT_THAT(format_range("upstage..imag-right"),
+              HasSubstr(R"(["upstage", "imag-left", "imag-right"])"));
+  const std::string text = format_range("surface-0..surface-11");
+  EXPECT_THAT(text, HasSubstr("surface-0..surface-11"));
+  std::swap(rig.surfaces[5], rig.surfaces[20]);
+  EXPECT_THAT(get_error(parse_show(text, rig)), HasSubstr("list the names"));
+  rig.surfaces.resize(4);
+  EXPECT_THAT(get_error(parse_show(text, rig)), HasSubstr("\"surface-11\" in the range"));
+}
+
 }  // namespace
 }  // namespace cuelock
