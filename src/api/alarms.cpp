@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "api/reply_json.h"
 #include "api/surface_json.h"
 
@@ -58,9 +60,23 @@ void add_surface_alarms(const ClusterStatus& status, const Rig& rig, std::vector
       "content_differs", [](const auto& surface) { return surface.content_differs; },
       "The players of {} render different content, so a takeover would be visible. Compare their "
       "media files.");
-  add_alarm(
-      "no_standby", [](const auto& surface) { return !surface.dark && !surface.standby; },
-      "No standby is ready for {}. Start or reconnect the player that is not on air.");
+}
+
+void add_standby_alarm(const ClusterStatus& status, const Rig& rig, std::vector<Alarm>& alarms) {
+  SurfaceSet surfaces;
+  std::vector<NodeId> players;
+  for (SurfaceId id; id.value < status.surfaces.size(); ++id) {
+    const SurfaceStatus& surface = status.surfaces[id.value];
+    if (status.out_of_service.contains(id) || surface.dark || surface.standby) continue;
+    surfaces.insert(id);
+    for (const NodeId player : {rig.get_player(id, 0), rig.get_player(id, 1)}) {
+      if (player != surface.on_air) players.push_back(player);
+    }
+  }
+  if (players.empty()) return;
+  alarms.push_back({"no_standby", fmt::format("No standby is ready for {}. Start or reconnect {}.",
+                                              format_surfaces(surfaces.to_vector(), rig),
+                                              format_players(players, rig))});
 }
 
 void add_media_alarms(const ClusterStatus& status, const Rig& rig, std::vector<Alarm>& alarms) {
@@ -115,14 +131,53 @@ void add_show_alarms(const ShowStatus& status, const Rig& rig, std::vector<Alarm
   }
 }
 
+/// A voter without the manifest knows only the index.
+std::string format_asset(AssetId asset, const std::vector<Asset>& assets) {
+  return asset.value < assets.size() ? fmt::format("{:?}", assets[asset.value].name)
+                                     : fmt::format("the asset with index {}", asset.value);
+}
+
 }  // namespace
 
-std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node, const Rig& rig) {
+std::optional<Alarm> find_asset_alarm(const Show& show, const MediaSwitch& media,
+                                      const std::vector<Asset>& assets) {
+  constexpr std::size_t kMaxNamedAssetCount = 4;
+  std::set<AssetId> missing_assets;
+  std::vector<std::string> descriptions;
+  for (const CueList& list : show.lists) {
+    for (const ShowCue& cue : list.cues) {
+      for (const Action& action : cue.actions) {
+        const std::int64_t frame_count = media.get_frame_count(action.asset);
+        if (action.type != ActionType::kPlay || action.position_frames < frame_count) continue;
+        if (!missing_assets.insert(action.asset).second ||
+            descriptions.size() == kMaxNamedAssetCount)
+          continue;
+        descriptions.push_back(
+            fmt::format("{}{} (cue {} of {})",
+                        frame_count == 0 ? "" : fmt::format("frame {} of ", action.position_frames),
+                        format_asset(action.asset, assets), cue.number, list.name));
+      }
+    }
+  }
+  if (missing_assets.empty()) return std::nullopt;
+  if (missing_assets.size() > kMaxNamedAssetCount) {
+    descriptions.back() += fmt::format(" and {} more", missing_assets.size() - kMaxNamedAssetCount);
+  }
+  return Alarm{
+      kShowAssetMissingCode,
+      fmt::format("The active media version lacks {}, so those cues are refused. Run `cuelock "
+                  "media activate` for the show's version, or `cuelock show load FILE`.",
+                  fmt::join(descriptions, ", "))};
+}
+
+std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node, const Rig& rig,
+                               const std::optional<Alarm>& asset_alarm) {
   std::vector<Alarm> alarms;
   add_voter_alarm(status, node, rig, alarms);
   // Surface states come from the sink, so they are stale unless it is presenting.
   if (status.presenting) {
     add_surface_alarms(status, rig, alarms);
+    add_standby_alarm(status, rig, alarms);
     add_media_alarms(status, rig, alarms);
   } else if (node == rig.get_sink()) {
     alarms.push_back({"sink_not_presenting",
@@ -141,6 +196,7 @@ std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node, const R
   }
   add_mute_alarm(status.mute, alarms);
   if (status.show) add_show_alarms(*status.show, rig, alarms);
+  if (asset_alarm) alarms.push_back(*asset_alarm);
   return alarms;
 }
 

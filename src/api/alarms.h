@@ -1,9 +1,11 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "model/request.h"
 #include "model/status.h"
 
 namespace cuelock {
@@ -14,8 +16,16 @@ struct Alarm {
   std::string message;
 };
 
+inline constexpr std::string_view kShowAssetMissingCode = "show_asset_missing";
+
+/// Raised if `show` plays an asset or a position that `media` lacks. `assets` supplies the names.
+/// It reads every action, so a thread that forwards cues must not call it.
+[[nodiscard]] std::optional<Alarm> find_asset_alarm(const Show& show, const MediaSwitch& media,
+                                                    const std::vector<Asset>& assets);
+
 /// The alarms in the `status` that `node` reported: voters, surfaces, the sink, then the show.
 [[nodiscard]] std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node,
-                                             const Rig& rig);
+                                             const Rig& rig,
+                                             const std::optional<Alarm>& asset_alarm = {});
 
 }  // namespace cuelock

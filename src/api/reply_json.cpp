@@ -24,7 +24,8 @@ struct ReasonDescription {
   RefusalReason reason;
   std::string_view code;
   unsigned http_status;
-  /// {0} is the requested frame, {1} the dark surfaces and {2} the players without the media.
+  /// {0} is the requested frame, {1} the dark surfaces, {2} the players without the media and {3}
+  /// the cue.
   std::string_view message_format;
 };
 
@@ -47,9 +48,8 @@ constexpr auto kReasons = std::to_array<ReasonDescription>({
      "The media version is not staged for {2}. Check that each player is running, run `cuelock "
      "media stage` on its machine, then activate with a new request_id."},
     {RefusalReason::kUnknownAsset, "unknown_asset", 409,
-     "An asset that the cue plays is not in the active media version, or ends before "
-     "position_frames. Run `cuelock media activate`, or correct the cue; then send it with a new "
-     "request_id."},
+     "{3} needs an asset, or a position in it, that the active media version lacks. Run `cuelock "
+     "media activate`, or correct the cue."},
     {RefusalReason::kMediaSwitchRefused, "media_switch_refused", 409,
      "The request followed a media activation that was then refused. Check `cuelock media status`, "
      "then send the request with a new request_id."},
@@ -58,7 +58,7 @@ constexpr auto kReasons = std::to_array<ReasonDescription>({
      "cues, wait until they have run or split the command, then use a new request_id."},
     {RefusalReason::kUnknownCue, "unknown_cue", 404,
      "The loaded show has no such list or cue number. Check both against `cuelock show export`, or "
-     "run `cuelock show load`."},
+     "run `cuelock show load FILE`."},
     {RefusalReason::kEndOfList, "end_of_list", 409,
      "The playhead is after the last cue of the list. Move it with `cuelock playhead`, or name a "
      "cue."},
@@ -149,9 +149,11 @@ unsigned get_http_status(const Reply& reply) {
 std::string explain_reply(const Reply& reply, const Rig& rig) {
   const auto surfaces = format_surfaces(reply.failed_surfaces, rig);
   if (reply.status == ReplyStatus::kRefused) {
-    return fmt::format(fmt::runtime(describe_reason(reply.reason).message_format),
-                       reply.requested_frame.value, surfaces,
-                       format_players(reply.failed_players, rig));
+    return fmt::format(
+        fmt::runtime(describe_reason(reply.reason).message_format), reply.requested_frame.value,
+        surfaces, format_players(reply.failed_players, rig),
+        reply.cue_number.empty() ? "The cue"
+                                 : fmt::format("Cue {} of {}", reply.cue_number, reply.list));
   }
   if (surfaces.empty()) {
     return "The outcome is not known yet. Retry on any voter with the same request_id; the "

@@ -3,7 +3,6 @@
 #include <array>
 #include <charconv>
 
-#include "api/alarms.h"
 #include "api/json_reader.h"
 #include "api/media_json.h"
 #include "api/show_json.h"
@@ -122,7 +121,8 @@ std::string_view get_voter_state(const ClusterStatus& status, NodeId voter) {
   return status.leader == voter ? "leader" : "follower";
 }
 
-boost::json::object encode_status(const ClusterStatus& status, NodeId node, const Rig& rig) {
+boost::json::object encode_status(const ClusterStatus& status, NodeId node, const Rig& rig,
+                                  const std::optional<Alarm>& asset_alarm) {
   boost::json::object json{
       {"node", rig.get_node_name(node)},
       {"ready", status.ready},
@@ -148,7 +148,7 @@ boost::json::object encode_status(const ClusterStatus& status, NodeId node, cons
     if (status.healthy_voters[voter.value]) healthy_voters.push_back(encode_node(voter, rig));
   }
   auto& alarms = json["alarms"].emplace_array();
-  for (const auto& alarm : list_alarms(status, node, rig)) {
+  for (const auto& alarm : list_alarms(status, node, rig, asset_alarm)) {
     alarms.push_back({{"code", alarm.code}, {"message", alarm.message}});
   }
   json["surfaces"] = encode_surface_statuses(status, rig);

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "config/secrets.h"
+#include "control/background_thread.h"
 
 namespace cuelock {
 namespace {
@@ -69,7 +70,21 @@ struct ControlHub::State {
     stage_input().last_decision_index = last_decision_index;
   }
 
-  void handle_status(const std::shared_ptr<const StatusUpdate>& update) {
+  /// The first status after a change of the show or the media waits for `asset_alarm`.
+  void refresh_asset_alarm(const std::shared_ptr<StatusUpdate>& update) {
+    if (!active_media || !std::exchange(is_asset_alarm_stale, false)) return handle_status(update);
+    asset_thread->post_computation(
+        [loaded = show, media = *active_media, assets = names.get_rig().assets] {
+          return find_asset_alarm(*loaded, media, assets);
+        },
+        [this, update](std::optional<Alarm> alarm) {
+          asset_alarm = std::move(alarm);
+          handle_status(update);
+        });
+  }
+
+  void handle_status(const std::shared_ptr<StatusUpdate>& update) {
+    update->asset_alarm = asset_alarm;
     if (!update->decisions.empty()) last_decision_index = update->decisions.back().reply.log_index;
     for (const auto& handler : std::exchange(current_handlers, {})) handler(update);
     for (const auto& subscriber : std::exchange(current_subscribers, {})) {
@@ -95,6 +110,11 @@ struct ControlHub::State {
   std::shared_ptr<const Show> show = std::make_shared<const Show>();
   /// A retry may name an asset of any version that has been active.
   std::set<MediaVersion> logged_versions;
+  std::optional<MediaSwitch> active_media;
+  std::optional<Alarm> asset_alarm;
+  bool is_asset_alarm_stale = false;
+  /// Set on voters.
+  std::optional<BackgroundThread> asset_thread;
   std::string process_id = generate_random_hex(sizeof(std::uint64_t));
   std::uint64_t generated_id_count = 0;
   AttemptTable attempts;
@@ -116,6 +136,7 @@ struct ControlHub::State {
 
 ControlHub::ControlHub(const Rig& rig, NodeId node, ControlHubOptions options)
     : rig_(rig), node_(node), state_(std::make_unique<State>(rig, std::move(options))) {
+  if (node != rig.get_sink()) state_->asset_thread.emplace(*this, "assets");
   reload_media_names();
 }
 
@@ -204,21 +225,29 @@ void ControlHub::deliver_replies(std::vector<AttemptReply> replies) {
 
 void ControlHub::deliver_status(ClusterStatus status, std::vector<Decision> decisions) {
   auto update =
-      std::make_shared<const StatusUpdate>(StatusUpdate{std::move(status), std::move(decisions)});
+      std::make_shared<StatusUpdate>(StatusUpdate{std::move(status), std::move(decisions)});
   boost::asio::post(state_->io_context,
-                    [this, update = std::move(update)] { state_->handle_status(update); });
+                    [this, update = std::move(update)] { state_->refresh_asset_alarm(update); });
 }
 
 void ControlHub::deliver_show(std::shared_ptr<const Show> show) {
   boost::asio::post(state_->io_context, [this, show = std::move(show)] {
     state_->names.set_surface_groups(show->surface_groups);
     state_->show = show;
+    state_->is_asset_alarm_stale = true;
   });
 }
 
 void ControlHub::deliver_media_version(MediaVersion version) {
   boost::asio::post(state_->io_context, [this, version] {
     if (state_->logged_versions.insert(version).second) reload_media_names();
+  });
+}
+
+void ControlHub::deliver_active_media(MediaSwitch media) {
+  boost::asio::post(state_->io_context, [this, media = std::move(media)]() mutable {
+    state_->active_media = std::move(media);
+    state_->is_asset_alarm_stale = true;
   });
 }
 

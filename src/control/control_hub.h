@@ -14,6 +14,7 @@
 #include <memory>
 #include <thread>
 
+#include "api/alarms.h"
 #include "api/name_index.h"
 #include "control/attempt_table.h"
 #include "model/status.h"
@@ -35,6 +36,8 @@ struct StatusUpdate {
   /// Final answers to the requests of all consoles, in log order: those since the previous update,
   /// or the latest ones after any call of `subscribe`. Compare Reply::log_index to skip repeats.
   std::vector<Decision> decisions;
+  /// The result of find_asset_alarm for the loaded show and the active media.
+  std::optional<Alarm> asset_alarm;
 };
 
 /// The update is immutable, so a handler may keep it and pass it to another thread.
@@ -111,6 +114,7 @@ class ControlHub {
   void deliver_show(std::shared_ptr<const Show> show);
   /// Reports a media version that the log has activated, now or earlier.
   void deliver_media_version(MediaVersion version);
+  void deliver_active_media(MediaSwitch media);
 
  private:
   struct State;

@@ -37,6 +37,7 @@ class NameReporter {
     const std::pair last(switches.rbegin()->first, switches.rbegin()->second.version);
     if (std::exchange(last_media_switch_, last) == last) return;
     for (const auto& [index, media] : switches) hub.deliver_media_version(media.version);
+    hub.deliver_active_media(switches.rbegin()->second);
   }
 
  private:

@@ -33,6 +33,8 @@ boost::json::object encode_rig(const Rig& rig, NodeId node, const std::vector<No
       {"lead_frames", rig.lead_frames},
       {"voters", boost::json::array()},
       {"spares", boost::json::array()}};
+  // Boost.JSON prints the double 60 as 6E1.
+  if (denominator == 1) json["frames_per_second"] = numerator;
   for (const auto& [name, role, url] : urls) {
     boost::json::object entry{{"name", name}, {"http_url", url}};
     if (role == Role::kSink) {
@@ -103,11 +105,12 @@ void DocumentService::encode_status_document(Endpoint endpoint) {
         [endpoint, update, counters = hub_.get_counters(), node = hub_.get_node(),
          &rig = hub_.get_rig()] {
           if (endpoint == Endpoint::kStatus) {
-            return make_json_response(encode_status(update->status, node, rig));
+            return make_json_response(
+                encode_status(update->status, node, rig, update->asset_alarm));
           }
-          return HttpResponse{
-              .shared_body = share_text(format_metrics(update->status, counters, node, rig)),
-              .content_type = "text/plain; version=0.0.4; charset=utf-8"};
+          return HttpResponse{.shared_body = share_text(format_metrics(
+                                  update->status, counters, node, rig, update->asset_alarm)),
+                              .content_type = "text/plain; version=0.0.4; charset=utf-8"};
         },
         [this, endpoint](const HttpResponse& response) { finish_encoding(endpoint, response); });
   });

@@ -65,8 +65,9 @@ void EventBroadcaster::broadcast_updates(const Updates& updates, const Subscribe
       decisions_.push_back({decision.reply.log_index, serialize(encode_decision(decision, rig))});
     }
   }
-  const auto status_frame = make_event_frame(
-      "status", serialize(encode_status(updates.back()->status, hub_.get_node(), rig)));
+  const auto status_frame =
+      make_event_frame("status", serialize(encode_status(updates.back()->status, hub_.get_node(),
+                                                         rig, updates.back()->asset_alarm)));
   std::map<std::size_t, SharedText> frame_by_first_decision;
   for (const auto& [key, subscriber] : subscribers) {
     std::vector<SharedText> frames;

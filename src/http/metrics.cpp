@@ -6,7 +6,6 @@
 
 #include <set>
 
-#include "api/alarms.h"
 #include "api/media_json.h"
 #include "api/reply_json.h"
 
@@ -38,7 +37,8 @@ double to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
 
-void write_cluster(const ClusterStatus& status, NodeId node, const Rig& rig, MetricWriter& writer) {
+void write_cluster(const ClusterStatus& status, NodeId node, const std::vector<Alarm>& alarms,
+                   MetricWriter& writer) {
   writer.add_gauge("ready", status.ready, "A cue for all surfaces would be accepted.");
   writer.add_gauge("redundant", status.redundant, "Any one player or voter could fail.");
   writer.add_gauge("presenting", status.presenting, "The sink is closing ticks.");
@@ -59,7 +59,7 @@ void write_cluster(const ClusterStatus& status, NodeId node, const Rig& rig, Met
                      "How long before its cutoff the last cue was released.");
   }
   std::set<std::string_view> codes;
-  for (const auto& alarm : list_alarms(status, node, rig)) codes.insert(alarm.code);
+  for (const auto& alarm : alarms) codes.insert(alarm.code);
   writer.begin_metric("alarm", "gauge", "1 for each raised alarm.");
   for (const auto code : codes) writer.add_sample("code", code, 1);
 }
@@ -112,9 +112,9 @@ void write_replies(const ReplyCounters& counters, MetricWriter& writer) {
 }  // namespace
 
 std::string format_metrics(const ClusterStatus& status, const ReplyCounters& counters, NodeId node,
-                           const Rig& rig) {
+                           const Rig& rig, const std::optional<Alarm>& asset_alarm) {
   MetricWriter writer;
-  write_cluster(status, node, rig, writer);
+  write_cluster(status, node, list_alarms(status, node, rig, asset_alarm), writer);
   if (status.presenting) write_surfaces(status, rig, writer);
   if (node != rig.get_sink()) write_replies(counters, writer);
   return std::move(writer.text);

@@ -1,7 +1,5 @@
 #include "osc/osc_feedback.h"
 
-#include "api/alarms.h"
-
 namespace cuelock {
 namespace {
 
@@ -18,12 +16,13 @@ void add_list_values(const CueList& list, const ListStatus& status, FeedbackValu
 
 }  // namespace
 
-FeedbackValues list_feedback_values(const ClusterStatus& status, NodeId voter, const Rig& rig) {
+FeedbackValues list_feedback_values(const ClusterStatus& status, NodeId voter, const Rig& rig,
+                                    const std::optional<Alarm>& asset_alarm) {
   FeedbackValues values;
   const auto add_integer = [&](std::string_view name, std::size_t value) {
     values[fmt::format("/cuelock/{}", name)] = static_cast<std::int32_t>(value);
   };
-  const auto alarms = list_alarms(status, voter, rig);
+  const auto alarms = list_alarms(status, voter, rig, asset_alarm);
   add_integer("alarm_count", alarms.size());
   values["/cuelock/alarm"] = std::string(alarms.empty() ? "" : alarms.front().code);
   add_integer("ready", status.ready);

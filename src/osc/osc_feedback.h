@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "model/status.h"
+#include "api/alarms.h"
 #include "osc/osc_codec.h"
 
 namespace cuelock {
@@ -14,7 +14,8 @@ using FeedbackValues = std::map<std::string, OscArgument>;
 
 /// The values for the `status` that `voter` reported.
 [[nodiscard]] FeedbackValues list_feedback_values(const ClusterStatus& status, NodeId voter,
-                                                  const Rig& rig);
+                                                  const Rig& rig,
+                                                  const std::optional<Alarm>& asset_alarm = {});
 
 /// Remembers what one subscriber has been sent.
 class FeedbackTracker {

@@ -108,13 +108,13 @@ void OscServer::change_setting(const OscPeer& peer, const OscSessionMessage& mes
   session->feedback = message.value != 0 ? std::optional(FeedbackTracker()) : std::nullopt;
   if (!subscription_)
     subscription_ =
-        context_.get_hub().subscribe([this](const auto& update) { send_feedback(update->status); });
+        context_.get_hub().subscribe([this](const auto& update) { send_feedback(*update); });
 }
 
-void OscServer::send_feedback(const ClusterStatus& status) {
+void OscServer::send_feedback(const StatusUpdate& update) {
   expire_sessions();
-  const auto values =
-      list_feedback_values(status, context_.get_hub().get_node(), context_.get_hub().get_rig());
+  const auto values = list_feedback_values(update.status, context_.get_hub().get_node(),
+                                           context_.get_hub().get_rig(), update.asset_alarm);
   bool has_subscriber = false;
   for (auto& session : sessions_) {
     if (!session.feedback) continue;

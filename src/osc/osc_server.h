@@ -34,7 +34,7 @@ class OscServer {
   void submit_batch(const OscPeer& peer, OscBatch batch, LocalTime arrival);
   void handle_session_message(const OscPeer& peer, const OscSessionMessage& message);
   void change_setting(const OscPeer& peer, const OscSessionMessage& message);
-  void send_feedback(const ClusterStatus& status);
+  void send_feedback(const StatusUpdate& update);
 
   [[nodiscard]] Session* find_session(const OscPeer& peer);
   void expire_sessions();

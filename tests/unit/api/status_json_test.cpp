@@ -93,11 +93,12 @@ TEST_F(StatusJson, RaisesAlarmsForSurfacesInService) {
   status.surfaces[3].content_differs = true;
   status.surfaces[4].standby.reset();
   status.frame_log_failing = true;
-  EXPECT_THAT(list_alarms(status, voter, rig),
-              ElementsAre(match_alarm("surface_dark", "for surface-1."),
-                          match_alarm("content_differs", "surface-3"),
-                          match_alarm("no_standby", "for surface-4."),
-                          match_alarm("frame_log_failing", "disk")));
+  EXPECT_THAT(
+      list_alarms(status, voter, rig),
+      ElementsAre(match_alarm("surface_dark", "for surface-1."),
+                  match_alarm("content_differs", "surface-3"),
+                  match_alarm("no_standby", "for surface-4. Start or reconnect surface-4-b."),
+                  match_alarm("frame_log_failing", "disk")));
 }
 
 TEST_F(StatusJson, SuppressesSurfaceAlarmsWithoutTheSink) {
@@ -143,6 +144,27 @@ TEST_F(StatusJson, RaisesAlarmsForTheMuteAndTheShow) {
                           match_alarm("go_refused", "cuelock playhead"),
                           match_alarm("timecode_rate_mismatch", "25 fps of the list main")));
   EXPECT_EQ(encode_status(status, voter, rig).at("refused_go").at("console"), "desk");
+}
+
+TEST_F(StatusJson, NamesTheFirstCueOfEachMissingAsset) {
+  const Action play{.asset = AssetId(1), .position_frames = 10};
+  const Show show{.lists = {{"main",
+                             {{"1", "", {{.type = ActionType::kStop}}},
+                              {"2", "", {play}},
+                              {"3", "", {play, {.asset = AssetId(4)}}}}}}};
+  const auto find_alarms = [&](const std::vector<std::int64_t>& frame_counts) {
+    return list_alarms(status, voter, rig,
+                       find_asset_alarm(show, {.frame_counts = frame_counts}, rig.assets));
+  };
+  EXPECT_TRUE(find_alarms({0, 11, 0, 0, 1}).empty());
+  EXPECT_THAT(find_alarms({0, 10, 0, 0, 1}),
+              ElementsAre(match_alarm("show_asset_missing",
+                                      "lacks frame 10 of \"asset-1\" (cue 2 of main), so")));
+  EXPECT_THAT(
+      find_alarms({}),
+      ElementsAre(match_alarm(
+          "show_asset_missing",
+          "lacks \"asset-1\" (cue 2 of main), the asset with index 4 (cue 3 of main), so")));
 }
 
 }  // namespace
