@@ -92,6 +92,7 @@ Result<ExitStatus> run_media_stage(const MediaArguments& arguments) {
   fmt::print("Bytes: {} copied, {} reused from the previous version, {} already present.\n",
              totals.copied_bytes, totals.reused_bytes, totals.present_bytes);
   if (!removed_assets.empty()) fmt::print("Removed assets: {}\n", fmt::join(removed_assets, ", "));
+  fmt::print("Activate it with: cuelock media activate {}\n", version);
   return ExitStatus::kSuccess;
 }
 
@@ -127,6 +128,23 @@ Result<ExitStatus> run_media_verify(const MediaArguments& arguments) {
   return status;
 }
 
+Result<ExitStatus> run_media_list(const MediaArguments& arguments) {
+  const auto config = load_cluster_config(arguments.cluster_directory);
+  if (!config) return tl::unexpected(config.error());
+  const auto versions = list_media_versions(*config);
+  const auto version = arguments.version_prefix
+                           ? resolve_version_prefix(*arguments.version_prefix, versions)
+                           : versions.back();
+  if (!version) return tl::unexpected(version.error());
+  const auto manifest = read_version_manifest(*config, *version);
+  if (!manifest) return tl::unexpected(manifest.error());
+  fmt::print("Version {}\n{:>10}  ASSET\n", format_media_version(*version), "FRAMES");
+  for (const Asset& asset : manifest->list_assets()) {
+    if (asset.frame_count > 0) fmt::print("{:10}  {:?}\n", asset.frame_count, asset.name);
+  }
+  return ExitStatus::kSuccess;
+}
+
 }  // namespace
 
 void add_media_command(CLI::App& program) {
@@ -157,6 +175,11 @@ void add_media_command(CLI::App& program) {
                   [arguments] { return run_media_verify(*arguments); });
   add_version_argument(verify, arguments->version_prefix, "every version");
   add_cluster_option(verify, arguments->cluster_directory);
+
+  CLI::App& list = add_command(media, "list", "List the assets of a version",
+                               [arguments] { return run_media_list(*arguments); });
+  add_version_argument(list, arguments->version_prefix, "the newest staged on this machine");
+  add_cluster_option(list, arguments->cluster_directory);
 
   add_activation_commands(media);
 }

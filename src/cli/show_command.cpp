@@ -1,10 +1,13 @@
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/json/serialize.hpp>
 
 #include "api/reply_json.h"
 #include "api/staged_media.h"
 #include "cli/commands.h"
-#include "client/cluster_client.h"
+#include "cli/submission.h"
 #include "client/text_format.h"
+#include "config/media_versions.h"
+#include "parsing/unicode.h"
 #include "showfile/cue_sheet.h"
 #include "showfile/show_file.h"
 #include "system/files.h"
@@ -34,7 +37,12 @@ fs::path get_show_path(const ShowArguments& arguments) {
 
 Result<Show> read_show_file(const fs::path& path, const ClusterConfig& config) {
   return read_file(path, kMaxShowFileBytes).and_then([&](const std::string& text) {
-    return parse_show(text, load_name_index(config).get_rig(), path.string());
+    auto show = parse_show(text, load_name_index(config).get_rig(), path.string());
+    const std::string extension = fold_case(path.extension().string());
+    if (!show && (extension == ".csv" || extension == ".tsv")) {
+      show.error().message += "\nConvert a cue sheet with `cuelock show import`.";
+    }
+    return show;
   });
 }
 
@@ -82,16 +90,25 @@ Result<ExitStatus> run_show_load(const ShowArguments& arguments, const ClusterCo
   const fs::path path = get_show_path(arguments);
   const auto text = read_file(path, kMaxShowFileBytes);
   if (!text) return tl::unexpected(text.error());
-  const auto reply = ClusterClient(config).load_show(*text);
+  const ClusterClient client(config);
+  const auto reply = client.load_show(*text);
   if (reply) {
     fmt::print("{}\n", arguments.json ? serialize(encode_reply("", *reply, config.rig))
                                       : path.string() + ": " + format_reply(*reply, config.rig));
+    if (is_acknowledged(reply)) warn_of_missing_assets(client);
     return to_exit_status(is_acknowledged(reply));
   }
   // Parsing is most of a load's time, so it is repeated here only to tell bad input from a failure.
-  return read_show_file(path, config).map([&](const Show& /*show*/) {
-    return report_failure(reply.error().message);
-  });
+  if (const auto show = read_show_file(path, config); !show) return tl::unexpected(show.error());
+  const std::string& message = reply.error().message;
+  // A voter does not know the path, and uses this prefix for every error in the file.
+  const auto prefix = fmt::format("{}:", kShowFileName);
+  if (message.find(prefix) == std::string::npos) return report_failure(message);
+  return make_error(
+      "{}\nThe file is valid on this machine, so that voter lacks a media manifest. Copy {} to "
+      "each voter's cluster directory.",
+      boost::replace_first_copy(message, prefix, path.string() + ":"),
+      (arguments.directory / kVersionsDirectoryName).string());
 }
 
 Result<ExitStatus> run_show_export(const ShowArguments& arguments, const ClusterConfig& config) {
@@ -111,6 +128,9 @@ Result<ExitStatus> run_show_import(const ShowArguments& arguments, const Cluster
     auto base = read_show_file(arguments.base_path, config);
     if (!base) return tl::unexpected(base.error());
     options.base = std::move(*base);
+  }
+  if (options.base.name.empty()) {
+    options.base.name = remove_invalid_utf8(arguments.input_path.stem().string());
   }
   const auto bytes = read_file(arguments.input_path, kMaxCueSheetBytes);
   if (!bytes) return tl::unexpected(bytes.error());

@@ -7,6 +7,7 @@
 #include "api/staged_media.h"
 #include "client/cue_file.h"
 #include "client/text_format.h"
+#include "showfile/show_names.h"
 
 namespace cuelock {
 namespace {
@@ -25,7 +26,54 @@ Result<Reply> submit_or_mute(const ClusterClient& client, const Request& panic) 
   return reply.get();
 }
 
+/// Reports the state that keeps a request from having its intended effect. It runs after the
+/// replies are printed, so that its queries delay no cue.
+void print_warnings(const ClusterClient& client, const Rig& rig, const Request& request,
+                    const Reply& reply) {
+  const bool acknowledged = reply.status == ReplyStatus::kAcknowledged;
+  if ((acknowledged && std::holds_alternative<MediaSwitch>(request.command)) ||
+      (reply.reason == RefusalReason::kUnknownAsset && !reply.cue_number.empty())) {
+    warn_of_missing_assets(client);
+  } else if (acknowledged &&
+             (std::holds_alternative<Cue>(request.command) || !reply.cue_number.empty())) {
+    if (const auto status = client.fetch_status(rig.get_sink());
+        status && status->mute != MuteState::kOff) {
+      print_error("warning: the outputs are muted; `cuelock restore` ends that");
+    }
+  }
+}
+
+/// Replaces the spellings of a show file in `action` with the exact names that a voter requires.
+void resolve_spellings(boost::json::object& action, const NameIndex& names) {
+  const Rig& rig = names.get_rig();
+  const ShowNames show_names(rig);
+  if (auto* const name = action.if_contains("asset")) {
+    const auto asset = show_names.find_asset(std::string(name->as_string()));
+    if (asset) *name = rig.assets[asset->value].name;
+  }
+  boost::json::array exact_names;
+  for (const auto& element : action.at("surfaces").as_array()) {
+    const std::string name(element.as_string());
+    const auto surfaces = show_names.find_surfaces({name});
+    if (!surfaces || names.find_surfaces(name)) {
+      exact_names.push_back(element);
+      continue;
+    }
+    for (const SurfaceId id : surfaces->to_vector())
+      exact_names.emplace_back(rig.surfaces[id.value].name);
+  }
+  action["surfaces"] = std::move(exact_names);
+}
+
 }  // namespace
+
+void warn_of_missing_assets(const ClusterClient& client) {
+  const auto status = client.fetch_status();
+  if (!status) return;
+  for (const Alarm& alarm : status->read_alarms()) {
+    if (alarm.code == kShowAssetMissingCode) print_error("warning: " + alarm.message);
+  }
+}
 
 void add_submission_options(CLI::App& command, SubmissionArguments& arguments) {
   add_cluster_option(command, arguments.directory);
@@ -70,6 +118,8 @@ Result<ExitStatus> submit_requests(const SubmissionArguments& arguments,
       fmt::print("{}: {}\n", request_id, format_reply(*reply, config->rig));
     }
   }
+  std::ignore = std::fflush(stdout);
+  if (replies.front()) print_warnings(client, config->rig, requests->front(), *replies.front());
   return exit_status;
 }
 
@@ -78,7 +128,12 @@ Result<ExitStatus> submit_fields(const SubmissionArguments& arguments) {
     auto fields = arguments.fields;
     fields.emplace("request_id", generate_request_id());
     auto request = decode_request(fields, names);
-    if (!request && client.add_surface_groups(names)) request = decode_request(fields, names);
+    if (!request && client.add_surface_groups(names)) {
+      if (auto* const actions = fields.if_contains("actions")) {
+        resolve_spellings(actions->as_array().front().as_object(), names);
+      }
+      request = decode_request(fields, names);
+    }
     return request.map([](const Request& valid) { return std::vector{valid}; });
   });
 }

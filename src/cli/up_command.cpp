@@ -7,6 +7,10 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "config/endpoints.h"
+#include "deploy/generate_rig.h"
+#include "system/files.h"
+#include "system/socket.h"
 
 namespace cuelock {
 namespace {
@@ -21,18 +25,58 @@ void print_started_nodes(const LocalCluster& cluster, std::span<const NodeId> no
   for (const NodeConfig& node : config.nodes) {
     if (node.role != Role::kPlayer) fmt::print("  {:8} {}\n", node.name, node.get_http_url());
   }
-  fmt::print("Console: {}\n  Its token is in {}\n",
-             format_console_url(config, config.operator_token),
-             (config.directory / "operator.token").string());
-  fmt::print("Press Ctrl-C to stop them.\n");
+  if (!config.operator_token.empty()) {
+    fmt::print("Console: {}\n  Its token is in {}\n",
+               format_console_url(config, config.operator_token),
+               (config.directory / "operator.token").string());
+  }
+  fmt::print("After a restart of the whole rig, the outputs are muted until `cuelock restore`.\n");
+  fmt::print("Stop the nodes with Ctrl-C or `kill {}`.\n", ::getpid());
   std::ignore = std::fflush(stdout);
+}
+
+/// Several generated directories may have addresses of this machine, so `units` takes precedence.
+Result<std::vector<NodeId>> list_directory_nodes(const ClusterConfig& config) {
+  if (config.profile == DirectoryProfile::kOperator ||
+      config.profile == DirectoryProfile::kArchive) {
+    return make_error("{} runs no node; pass the directory of a host", config.directory.string());
+  }
+  auto nodes = config.list_local_nodes();
+  const auto path = config.directory / kUnitsFileName;
+  if (!nodes || !std::filesystem::exists(path)) return nodes;
+  const auto units = read_file(path);
+  if (!units) return tl::unexpected(units.error());
+  std::erase_if(*nodes, [&](NodeId node) {
+    return units->find(fmt::format("@{}.service", get_endpoint(config, node).name)) ==
+           std::string::npos;
+  });
+  if (!nodes->empty()) return nodes;
+  return make_error("no node in {} has a host that is an address of this machine", path.string());
+}
+
+bool is_udp_address_in_use(const sockaddr_in& address) {
+  try {
+    bind_socket(open_socket(SOCK_DGRAM).get(), address);
+    return false;
+  } catch (const std::system_error& error) {
+    return error.code() == std::errc::address_in_use;
+  }
 }
 
 Result<ExitStatus> run_up(const std::filesystem::path& directory) {
   const auto config = load_cluster_config(directory);
   if (!config) return tl::unexpected(config.error());
-  const auto nodes = config->list_local_nodes();
+  auto nodes = list_directory_nodes(*config);
   if (!nodes) return tl::unexpected(nodes.error());
+  const auto addresses = resolve_endpoints(*config);
+  if (!addresses) return tl::unexpected(addresses.error());
+  const auto running_count = std::erase_if(
+      *nodes, [&](NodeId node) { return is_udp_address_in_use(addresses->at(node.value)); });
+  if (running_count > 0) {
+    print_error(fmt::format("{} of {} nodes are already running: their cluster_port is in use",
+                            running_count, running_count + nodes->size()));
+  }
+  if (nodes->empty()) return ExitStatus::kFailure;
 
   // Reporting a node's exit to a closed pipe must not end the other nodes.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);

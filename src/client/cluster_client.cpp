@@ -3,7 +3,6 @@
 #include <boost/json/serialize.hpp>
 #include <thread>
 
-#include "api/alarms.h"
 #include "api/http_api.h"
 #include "api/json_reader.h"
 #include "api/reply_json.h"
@@ -31,16 +30,23 @@ Result<boost::json::value> parse_successful_response(const HttpResponse& respons
   return make_error("HTTP {}: {}", response.status, ObjectReader(*json).read_string("message"));
 }
 
-std::string describe_problems(const Result<NodeStatus>& latest, const Rig& rig) {
+std::string describe_problems(const Result<NodeStatus>& latest) {
   if (!latest) return " " + latest.error().message;
   std::string text;
-  for (const auto& alarm : list_alarms(*latest, latest->node, rig)) {
-    text += " " + alarm.message;
-  }
+  for (const auto& alarm : latest->read_alarms()) text += " " + alarm.message;
   return text.empty() ? " the cluster reports no alarm" : text;
 }
 
 }  // namespace
+
+std::vector<Alarm> NodeStatus::read_alarms() const {
+  std::vector<Alarm> alarms;
+  for (const auto& element : ObjectReader(json).read_array("alarms")) {
+    ObjectReader alarm(element);
+    alarms.push_back({alarm.read_string("code"), std::string(alarm.read_string("message"))});
+  }
+  return alarms;
+}
 
 /// What the attempts so far have established about one request.
 struct ClusterClient::Submission {
@@ -172,7 +178,9 @@ void ClusterClient::submit_to_voter(NodeId voter, std::span<const std::size_t> i
       continue;
     }
     const auto& reply = json->is_array() ? json->at(reply_index) : *json;
-    submission.record_attempt(decode_reply(reply, names_));
+    submission.record_attempt(decode_reply(reply, names_).map_error([&](const Error& error) {
+      return Error{fmt::format("{}: {}", config_.rig.get_node_name(voter), error.message)};
+    }));
     // Another voter may have the manifest.
     if (ObjectReader(reply).read_string("reason") == kManifestMissingCode)
       submission.decided = false;
@@ -217,8 +225,7 @@ Result<NodeStatus> ClusterClient::wait_until(
   auto latest = fetch_status();
   for (; !latest || !condition(*latest); latest = fetch_status()) {
     if (read_monotonic_clock() >= deadline) {
-      return make_error("timed out after {} ms:{}", timeout / 1ms,
-                        describe_problems(latest, config_.rig));
+      return make_error("timed out after {} ms:{}", timeout / 1ms, describe_problems(latest));
     }
     std::this_thread::sleep_for(kRetryInterval);
   }

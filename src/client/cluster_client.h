@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "api/alarms.h"
 #include "api/http_response.h"
 #include "api/name_index.h"
 #include "client/node_locator.h"
@@ -23,6 +24,9 @@ struct NodeStatus : ClusterStatus {
   NodeId node;
   /// The whole response, which also describes the show.
   boost::json::value json;
+
+  /// The alarms in `json`, to which their codes refer. Unlike list_alarms, it includes the show's.
+  [[nodiscard]] std::vector<Alarm> read_alarms() const;
 };
 
 [[nodiscard]] inline bool is_acknowledged(const Result<Reply>& reply) {

@@ -114,8 +114,14 @@ std::string format_show_status(const boost::json::value& json) {
 std::string format_reply(const Reply& reply, const Rig& rig) {
   if (reply.status == ReplyStatus::kUnconfirmed) return "unconfirmed. " + explain_reply(reply, rig);
   if (reply.status == ReplyStatus::kRefused) {
-    return fmt::format("refused ({}). {}", get_reason_code(reply.reason),
-                       explain_reply(reply, rig));
+    // The voter's advice is to try another one, which the client has already done.
+    return fmt::format(
+        "refused ({}). {}", get_reason_code(reply.reason),
+        reply.reason == RefusalReason::kNoQuorum
+            ? fmt::format(
+                  "No voter can reach a leader. Start or reconnect at least {} of the {} voters.",
+                  (rig.voter_count / 2) + 1, rig.voter_count)
+            : explain_reply(reply, rig));
   }
   std::string text = "acknowledged";
   if (!reply.cue_number.empty()) text += fmt::format(" cue {} of {}", reply.cue_number, reply.list);
@@ -144,10 +150,8 @@ std::string format_status(const NodeStatus& status, const Rig& rig) {
       format_frame_rate(rig.frame_rate), rig.get_node_name(status.node),
       status.standing ? fmt::format(" ({})", get_voter_state(status, status.node)) : "");
   text += format_verifying_players(status, rig) + format_show_status(status.json);
-  for (const auto& element : ObjectReader(status.json).read_array("alarms")) {
-    ObjectReader alarm(element);
-    text +=
-        fmt::format("\nALARM {}: {}\n", alarm.read_string("code"), alarm.read_string("message"));
+  for (const Alarm& alarm : status.read_alarms()) {
+    text += fmt::format("\nALARM {}: {}\n", alarm.code, alarm.message);
   }
   return text;
 }

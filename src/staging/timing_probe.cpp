@@ -31,6 +31,9 @@ Result<SourceTiming> run_ffprobe(const std::filesystem::path& path, const std::s
     const std::size_t separator = line.find('=');
     entries.emplace(line.substr(0, separator), line.substr(separator + 1));
   }
+  if (diagnostic.starts_with("/usr/bin/env:")) {
+    return make_error("ffprobe is not on PATH; install the package ffmpeg");
+  }
   const std::string_view count_text = entries[count_key];
   std::int64_t frame_count = 0;
   std::from_chars(count_text.begin(), count_text.end(), frame_count);

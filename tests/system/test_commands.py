@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 from contextlib import contextmanager, suppress
@@ -79,6 +80,7 @@ def post_cues(cluster, body, node="voter-0", token=None):
     [
         ("init {new} --voters 4", "voters"),
         ("init {new} --surfaces 0", "surfaces"),
+        ("init {new} --surfaces floor,,wall", "--surfaces"),
         ("init {new} --frame-rate fast", "fast"),
         ("init {existing}", "{existing}"),
         ("nodes {new}", "{new}"),
@@ -122,6 +124,8 @@ def test_operator_session(cluster):
         return json.loads(result.stdout)
 
     with run_cluster(cluster):
+        _, rig = cluster.send_http_request("voter-0", "GET", "/v1/rig")
+        assert repr(rig["frames_per_second"]) == "60"
         play = ["play", "asset-1", "--max-delay-frames", 600]
         reply = send_cue("opening", *play)
         assert send_cue("opening", *play) == reply
@@ -144,6 +148,53 @@ def test_operator_session(cluster):
     frame_log.write_bytes(content)
     assert "damaged_recording" in run_cuelock("verify", cluster.directory, expected_status=1).stdout
     run_cuelock("export", "frames", cluster.directory, expected_status=1)
+
+
+def test_first_show_warns_of_inactive_media_and_muted_outputs(cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("clips").mkdir()
+    Path("clips/Logo.png").write_text("content")
+    Path("clips/assets.csv").write_text("file,frames,fps\nLogo.png,600,60\n")
+    Path("Tonight.csv").write_text("Cue,Surfaces,Asset\n7,all,Logo\n")
+    # The option takes precedence over CUELOCK_CLUSTER, so the voters get no manifest.
+    shutil.copytree(cluster.directory, "remote")
+    remote = ["--cluster", "remote"]
+    assert "cuelock media activate" in run_cuelock("media", "stage", "clips", *remote).stdout
+    assert '600  "Logo"' in run_cuelock("media", "list", *remote).stdout
+    run_cuelock("show", "import", "Tonight.csv", "--output", "tonight.toml", *remote)
+    with run_cluster(cluster):
+        assert "10 of 10 nodes are already running" in run_cuelock("up", expected_status=1).stderr
+        assert "show import" in run_cuelock("show", "load", "Tonight.csv", expected_status=2).stderr
+        message = run_cuelock("show", "load", "tonight.toml", *remote, expected_status=2).stderr
+        assert "voter-0: tonight.toml:" in message and "Copy remote/versions" in message
+
+        run_cuelock("media", "stage", "clips")
+        expected_warning = '"Logo" (cue 7 of main)'
+        assert expected_warning in run_cuelock("show", "load", "tonight.toml").stderr
+        refusal = run_cuelock("go", 7, expected_status=1)
+        assert "Cue 7 of main" in refusal.stdout and expected_warning in refusal.stderr
+        assert "ALARM show_asset_missing" in run_cuelock("status").stdout
+        assert run_cuelock("media", "activate").stderr == ""
+        status_text = run_cuelock("status").stdout
+        assert '"Tonight"' in status_text and "show_asset_missing" not in status_text
+
+        play = ["cue", "play", "logo.png", "--surfaces", "Surface-0..surface-1"]
+        assert run_cuelock(*play).stderr == ""
+        run_cuelock("mute")
+        for command in (play, ["start", 7]):
+            assert "outputs are muted" in run_cuelock(*command).stderr
+        assert expected_warning in run_cuelock("media", "rollback").stderr
+
+
+def test_up_starts_only_the_units_of_a_generated_directory(cluster_directory, tmp_path):
+    run_cuelock(
+        "init", cluster_directory, "--surfaces", "wall, floor", "--voters", 1, "--assets", 1
+    )
+    (cluster_directory / "units").write_text("cuelock@floor-a.service\n")
+    with start_cuelock(tmp_path, "up", cluster_directory) as process:
+        assert process.stdout.readline().startswith("Started 1 of 6 nodes")
+    result = run_cuelock("status", cluster_directory, "--wait", "redundant", expected_status=1)
+    assert "never redundant" in result.stderr
 
 
 def test_bad_requests_are_refused_and_run_nothing(cluster):

@@ -36,6 +36,8 @@ TEST(TextFormat, ReportsDeferralsSkippedSurfacesAndRefusals) {
             "acknowledged for frame 4025, deferred from 4023; out of service: surface-7");
   EXPECT_THAT(format_reply(make_refusal(RefusalReason::kTooLate), rig),
               StartsWith("refused (too_late). No frame"));
+  EXPECT_THAT(format_reply(make_refusal(RefusalReason::kNoQuorum), rig),
+              HasSubstr("at least 2 of the 3 voters"));
 }
 
 TEST(TextFormat, PrintsSurfacesThenSummaryThenAlarms) {

@@ -53,5 +53,13 @@ TEST_F(SourceTimingTest, ProbesAVideoFile) {
   EXPECT_THAT(probe_timing(path).error().message, HasSubstr("Invalid data"));
 }
 
+TEST_F(SourceTimingTest, NamesThePackageOfAMissingFfprobe) {
+  const std::string search_path = std::getenv("PATH");
+  ::setenv("PATH", directory.get_path().c_str(), 1);
+  const auto timing = probe_timing(path);
+  ::setenv("PATH", search_path.c_str(), 1);
+  EXPECT_THAT(timing.error().message, HasSubstr("install the package ffmpeg"));
+}
+
 }  // namespace
 }  // namespace cuelock
