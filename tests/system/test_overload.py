@@ -7,6 +7,7 @@ from contextlib import closing
 
 from harness import faults
 from harness.console import Console
+from harness.waiting import wait_until
 from harness.workload import CONSOLE_COUNT, make_action
 
 # Each array exceeds the rig's burst of 4,096 cues.
@@ -31,7 +32,8 @@ def test_overloaded_leader_fails(unstarted_show, scale):
         with closing(Console(cluster, CONSOLE_COUNT)) as console:
             return console.send_requests(voter, cues)
 
-    for inject_fault in faults.NODE_FAULTS[: scale.repeat_count]:
+    def overload_leader(inject_fault):
+        """Returns whether the arrays arrived close enough together to exceed the limit."""
         arrays = [make_array() for _ in range(CONNECTION_COUNT)]
         cluster.wait_for_redundancy()
         leader, follower, *_ = cluster.list_voters_leader_first()
@@ -43,8 +45,10 @@ def test_overloaded_leader_fails(unstarted_show, scale):
             )
             with inject_fault(show, [leader]):
                 time.sleep(0.2)
-        for attempts in results:
-            show.console.attempts += attempts
+        attempts = [attempt for result in results for attempt in result]
+        show.console.attempts += attempts
+        return any((attempt.reply or {}).get("reason") == "overloaded" for attempt in attempts)
+
+    for inject_fault in faults.NODE_FAULTS[: scale.repeat_count]:
+        wait_until(lambda: overload_leader(inject_fault), "a cue refused as overloaded")
     assert show.check_promises().totals["acknowledged"] >= ARRAY_CUE_COUNT
-    reasons = [attempt.reply.get("reason") for attempt in show.record.attempts if attempt.reply]
-    assert "overloaded" in reasons
