@@ -112,6 +112,11 @@ Result<ExitStatus> run_collect(const DeploymentArguments& arguments) {
       status = report_outcome(make_error("the copy lacks {}", byte_count.error().message));
     }
   }
+  if (config->hosts.get_assignment(config->rig.get_sink()).generation > 0) {
+    fmt::print(
+        "The sink was replaced, so the copy lacks the frame logs of its former host; deployment.md "
+        "says how to add them.\n");
+  }
   fmt::print("Check the copy with: cuelock verify {}\n", arguments.output_directory.string());
   return status;
 }

@@ -30,18 +30,20 @@ Result<ExitStatus> run_report(const ReportArguments& arguments) {
 
   boost::json::array results;
   std::string text;
-  for (const auto& [performance, passed, partial, html] : *pages) {
+  for (const auto& [performance, passed, incomplete, lacks_earlier_frame_logs, html] : *pages) {
     const auto path = output_directory / fmt::format("performance-{}.html", performance.number);
-    const bool kept = partial && std::filesystem::exists(path);
+    const bool kept = lacks_earlier_frame_logs && std::filesystem::exists(path);
     if (!kept) write_file(path, html);
     results.push_back({{"performance", performance.number},
                        {"name", performance.name},
                        {"passed", passed},
+                       {"incomplete", incomplete},
                        {"kept", kept},
                        {"path", path.string()}});
     text +=
-        fmt::format("Performance {} {}: {}{}\n", performance.number, passed ? "passed" : "FAILED",
-                    path.string(), kept ? " (kept, because rotation has removed frame logs)" : "");
+        fmt::format("Performance {} {}{}: {}{}\n", performance.number, passed ? "passed" : "FAILED",
+                    incomplete ? " (incomplete recording)" : "", path.string(),
+                    kept ? " (kept, because earlier frame logs are missing)" : "");
   }
   fmt::print("{}", arguments.json ? boost::json::serialize(results) + "\n" : text);
   return to_exit_status(std::ranges::all_of(*pages, &PerformancePage::passed));

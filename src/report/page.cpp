@@ -50,7 +50,7 @@ Object encode_table(std::int64_t total_count, const List& rows) {
 
 Object encode_promise(const PromiseResult& promise) {
   return {{"name", promise.name},
-          {promise.name, true},
+          {"title", promise.title},
           {kPromiseStatusNames.at(static_cast<std::size_t>(promise.status)), true},
           {"summary", promise.summary}};
 }
@@ -137,6 +137,18 @@ struct PageEncoder {
     return encode_table(ticks.takeover_count, encode_list(ticks.takeovers, encode_takeover));
   }
 
+  [[nodiscard]] Object encode_blank_intervals() const {
+    const auto encode_interval = [&](const ObservedBlankInterval& interval) {
+      return Object{{"time", axis.format_time(interval.first_tick)},
+                    {"frame", fmt::to_string(interval.first_tick.value)},
+                    {"surface", rig.surfaces.at(interval.surface.value).name},
+                    {"blank_tick_count", format_count(interval.tick_count)}};
+    };
+    const TickFigures& ticks = verification.ticks;
+    return encode_table(ticks.blank_interval_count,
+                        encode_list(ticks.blank_intervals, encode_interval));
+  }
+
   [[nodiscard]] Object encode_plot(const std::string& key, const TimeSeries& series) const {
     const Plot plot = draw_plot(series, axis);
     const SampleSummary total = series.compute_total();
@@ -170,6 +182,8 @@ struct PageEncoder {
             {"frame_rate", format_frame_rate(rig.frame_rate)},
             {"lead_frames", fmt::to_string(rig.lead_frames)},
             {"passed", verification.has_passed()},
+            {"incomplete", verification.incomplete},
+            {"first_tick", fmt::to_string(ticks.first_tick.value_or(axis.first_frame).value)},
             {"promises", encode_list(verification.judge_promises(), encode_promise)},
             {"violations", encode_list(verification.violations, encode_violations)},
             {"warnings", encode_list(verification.warnings, std::identity())},
@@ -187,6 +201,7 @@ struct PageEncoder {
             {"refused_count", format_count(summary.refusals.total_count)},
             {"refusal_counts", encode_list(summary.refusal_counts, encode_refusal_count)},
             {"takeovers", encode_takeovers()},
+            {"blank_intervals", encode_blank_intervals()},
             {"request_tables", encode_request_tables()},
             {"time_marks", encode_list(axis.list_marks(), encode_mark)},
             {"plots", List{encode_plot("cue_latency", summary.cue_latency),

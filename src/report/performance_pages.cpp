@@ -1,7 +1,6 @@
 #include "report/performance_pages.h"
 
 #include "report/page.h"
-#include "runtime/frame_log_directory.h"
 #include "verify/checks/log_checks.h"
 #include "verify/performances.h"
 #include "verify/recording/cluster_files.h"
@@ -17,8 +16,6 @@ Result<std::vector<PerformancePage>> render_performance_pages(const ClusterConfi
   const auto performances = verify::list_performances(*logs);
   const report::CueLabels labels(verify::select_authoritative_log(*logs));
   *logs = {};  // The verifier reads its own copy.
-  const bool rotated =
-      read_last_rotated_part(config.get_node(config.rig.get_sink()).data_directory).has_value();
 
   std::vector<PerformancePage> pages;
   for (const RecordedPerformance& performance : performances) {
@@ -31,14 +28,15 @@ Result<std::vector<PerformancePage>> render_performance_pages(const ClusterConfi
              [&](const auto& logged) { summary.add_request(logged, config.rig.lead_frames); },
          .performance = performance.number});
     if (!verification) return tl::unexpected(verification.error());
-    if (rotated && !summary.first_tick) continue;
+    if (verification->lacks_earlier_frame_logs && verification->ticks.tick_count == 0) continue;
 
     const auto history = read_recorded_history(config);
     if (!history) return tl::unexpected(history.error());
     for (const ClientAttempt& attempt : history->attempts) summary.add_attempt(attempt);
     pages.push_back({.performance = performance,
                      .passed = verification->has_passed(),
-                     .partial = rotated && summary.first_tick > performance.start_frame,
+                     .incomplete = verification->incomplete,
+                     .lacks_earlier_frame_logs = verification->lacks_earlier_frame_logs,
                      .html = render_page(summary, *verification, labels, config.rig)});
   }
   if (number && pages.empty()) {

@@ -12,13 +12,14 @@ namespace cuelock {
 struct PerformancePage {
   RecordedPerformance performance;
   bool passed = false;
-  /// Rotation has removed the first ticks, so an earlier page of this performance is more complete.
-  bool partial = false;
+  bool incomplete = false;
+  /// If true, an earlier page of this performance may have ticks that this one lacks.
+  bool lacks_earlier_frame_logs = false;
   std::string html;
 };
 
 /// Verifies each performance that a stopped cluster recorded, or only the one with `number`. It
-/// omits those whose every tick rotation has removed.
+/// omits those whose every tick is in frame logs that were rotated or are on a replaced sink.
 [[nodiscard]] Result<std::vector<PerformancePage>> render_performance_pages(
     const ClusterConfig& config, std::optional<std::int64_t> number);
 

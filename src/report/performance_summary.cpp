@@ -10,7 +10,6 @@ void RequestTable::add_row(const verify::LoggedRequest& logged) {
 }
 
 void PerformanceSummary::add_tick(const ClosedTick& tick) {
-  if (!first_tick) first_tick = tick.tick;
   last_frame = std::max(last_frame, tick.tick);
   tick_lateness.add_sample(tick.tick, tick.lateness / 1.0ms);
   if (tick.muted) ++muted_tick_count;

@@ -22,7 +22,6 @@ struct RequestTable {
 /// What a page shows besides the verifier's report. Its size is bounded for any performance.
 struct PerformanceSummary {
   RecordedPerformance performance;
-  std::optional<ShowFrame> first_tick;
   /// The last frame with a tick or a request.
   ShowFrame last_frame = performance.start_frame;
 

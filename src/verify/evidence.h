@@ -70,6 +70,8 @@ struct Evidence {
   ClientHistory history;
   /// When the host did not run a thread that was ready. In any order; they may overlap.
   std::vector<TimeInterval> stalls;
+  /// Rotation has removed the oldest frame logs.
+  bool frame_logs_rotated = false;
 };
 
 }  // namespace cuelock

@@ -77,6 +77,9 @@ void LogInterpreter::apply_entries(LogIndex last_index) {
                    },
                    [&](const Reschedule& reschedule) { apply_reschedule(reschedule); },
                    [&](const Outcome& outcome) { apply_outcome(outcome); },
+                   [&](const HostAssignment& assignment) {
+                     last_assignment_indexes_[assignment.node] = applied_index_;
+                   },
                    [](const auto& /*operation without effect on requests*/) {},
                },
                operation);

@@ -70,6 +70,11 @@ class LogInterpreter {
   [[nodiscard]] const std::vector<LogIndex>& get_performance_changes() const {
     return performance_changes_;
   }
+  /// Whether an entry after `index` moves `node` to another host.
+  [[nodiscard]] bool is_replaced_after(NodeId node, LogIndex index) const {
+    const auto last = last_assignment_indexes_.find(node);
+    return last != last_assignment_indexes_.end() && last->second > index;
+  }
   /// Request ids are unique within one scope. It does not trust StampedRequest::request_scope.
   [[nodiscard]] std::int64_t get_request_scope(const Request& request, LogIndex index) const;
 
@@ -96,6 +101,7 @@ class LogInterpreter {
   /// The Outcome that decided each of those changes.
   std::vector<LogIndex> scope_starts_;
   std::vector<LogIndex> panic_indexes_;
+  std::map<NodeId, LogIndex> last_assignment_indexes_;
   LogIndex applied_index_;
   LogIndex release_index_;
   /// The highest release that an applied Outcome or Reschedule mentions.

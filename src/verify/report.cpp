@@ -78,6 +78,14 @@ CheckDescription describe_check(Check check) {
   fail_invariant("check is an enumerator", __FILE__, __LINE__);
 }
 
+constexpr std::array<const char*, kPromiseCount> kPromiseTitles{
+    "An acknowledged cue runs on every surface at its frame.",
+    "All surfaces show the same frame and cue sequence.",
+    "A takeover is fenced and leaves at most 2 blank ticks.",
+    "A late cue is refused or gets a later, reported frame.",
+    "A cut-off minority keeps playing and accepts no cue.",
+    "A retried request runs at most once."};
+
 struct PromiseEvidence {
   bool present;
   std::string summary_if_present;
@@ -90,38 +98,48 @@ std::array<PromiseEvidence, kPromiseCount> summarize_evidence(const Verification
   const HistoryFigures& history = report.history;
   return {{
       {cues.observed_count > 0,
-       fmt::format(
-           "{} acknowledged cues are on a majority; {} were due and took effect on their frames",
-           cues.acknowledged_count, cues.observed_count),
-       "no acknowledged cue reached its frame"},
+       fmt::format("a majority has {}; the recording shows {} on the assigned frame",
+                   format_quantity(cues.acknowledged_count, "acknowledged cue"),
+                   cues.observed_count),
+       "the recording has the frame of no acknowledged cue"},
       {ticks.presented_count > 0,
-       fmt::format("{} records in {} ticks agree on show frame and cue sequence",
-                   ticks.presented_count + ticks.standby_count, ticks.tick_count),
+       fmt::format("{} in {} agree on show frame and cue sequence",
+                   format_quantity(ticks.presented_count + ticks.standby_count, "record"),
+                   format_quantity(ticks.tick_count, "tick")),
        "no frame was presented"},
       {ticks.presented_count > 0,
        ticks.takeover_count == 0
            ? "one epoch per surface; the recording has no takeover"
-           : fmt::format("one epoch per surface; {} takeovers, at most {} blank ticks each{}",
-                         ticks.takeover_count, ticks.max_takeover_blank_ticks,
+           : fmt::format("one epoch per surface; {}, at most {} each{}",
+                         format_quantity(ticks.takeover_count, "takeover"),
+                         format_quantity(ticks.max_takeover_blank_ticks, "blank tick"),
                          ticks.dark_interval_count > 0 ? " unless the surface was dark" : ""),
        "no frame was presented"},
       {cues.released_count + cues.refused_count > 0,
-       fmt::format("{} cues got their requested frames, {} were deferred within limits, {} refused",
-                   cues.released_count - cues.deferred_count, cues.deferred_count,
-                   cues.refused_count),
+       fmt::format("{} got the requested frame; {} deferred within limits, {} refused",
+                   format_quantity(cues.released_count - cues.deferred_count, "cue"),
+                   cues.deferred_count, cues.refused_count),
        "the log has no cue"},
       {history.cut_off_attempt_count > 0,
-       fmt::format("cut-off voters acknowledged none of {} new attempts; {} ticks stayed correct",
-                   history.cut_off_attempt_count, ticks.cut_off_tick_count),
-       "the history has no new request to a cut-off voter"},
+       fmt::format("cut-off voters received {} and acknowledged none; {} stayed correct",
+                   format_quantity(history.cut_off_attempt_count, "new attempt"),
+                   format_quantity(ticks.cut_off_tick_count, "tick")),
+       history.attempt_count == 0 ? "normal for a live show, which has no client history"
+                                  : "the history has no new request to a cut-off voter"},
       {history.retried_request_count > 0,
-       fmt::format("no request ran twice; {} retried requests have no conflicting final replies",
-                   history.retried_request_count),
-       "no request ran twice, but the history has no retry"},
+       fmt::format("no request ran twice; the final replies to {} do not conflict",
+                   format_quantity(history.retried_request_count, "retried request")),
+       history.attempt_count == 0
+           ? "no request ran twice; retries show only in a client history, which a live show lacks"
+           : "no request ran twice, but the history has no retry"},
   }};
 }
 
 }  // namespace
+
+std::string format_quantity(std::int64_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
 
 std::string_view get_check_name(Check check) {
   return describe_check(check).name;
@@ -145,13 +163,14 @@ std::array<PromiseResult, kPromiseCount> VerificationReport::judge_promises() co
       failed_checks.push_back(fmt::format("{} ({})", get_check_name(check), found.count));
     }
     const auto name = fmt::format("P{}", index + 1);
+    const auto* title = kPromiseTitles.at(index);
     if (!failed_checks.empty()) {
-      results[index] = {name, PromiseStatus::kViolated,
+      results[index] = {name, title, PromiseStatus::kViolated,
                         fmt::format("{}", fmt::join(failed_checks, ", "))};
     } else if (evidence[index].present) {
-      results[index] = {name, PromiseStatus::kHeld, evidence[index].summary_if_present};
+      results[index] = {name, title, PromiseStatus::kHeld, evidence[index].summary_if_present};
     } else {
-      results[index] = {name, PromiseStatus::kNoEvidence, evidence[index].summary_if_absent};
+      results[index] = {name, title, PromiseStatus::kNoEvidence, evidence[index].summary_if_absent};
     }
   }
   return results;

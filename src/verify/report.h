@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,7 +19,7 @@ namespace cuelock {
 inline constexpr std::size_t kPromiseCount = 6;
 inline constexpr std::int64_t kMaxTakeoverBlankTicks = 2;
 inline constexpr std::size_t kMaxViolationExamples = 5;
-/// The length of the lists of takeovers and gaps. Their counts are not limited.
+/// The length of the lists of takeovers, blank intervals and gaps. Their counts are not limited.
 inline constexpr std::size_t kMaxListedEvents = 2000;
 
 /// Each value names a violation; docs/verification.md defines them.
@@ -93,6 +94,13 @@ struct ObservedTakeover {
   bool after_dark = false;
 };
 
+/// Consecutive recorded ticks on which a surface was blank, except at start-up and shutdown.
+struct ObservedBlankInterval {
+  SurfaceId surface;
+  ShowFrame first_tick;
+  std::int64_t tick_count = 0;
+};
+
 /// The recording has no tick between `last_tick` and `next_tick`.
 struct RecordingGap {
   ShowFrame last_tick;
@@ -102,6 +110,7 @@ struct RecordingGap {
 };
 
 struct TickFigures {
+  std::optional<ShowFrame> first_tick;
   std::int64_t tick_count = 0;
   std::int64_t sink_run_count = 0;
   std::int64_t presented_count = 0;
@@ -121,6 +130,9 @@ struct TickFigures {
   std::int64_t max_takeover_blank_ticks = 0;
   std::vector<ObservedTakeover> takeovers;
 
+  std::int64_t blank_interval_count = 0;
+  std::vector<ObservedBlankInterval> blank_intervals;
+
   std::int64_t missing_tick_count = 0;
   std::vector<RecordingGap> gaps;
 };
@@ -130,8 +142,10 @@ struct CueFigures {
   LogIndex release_index;
   std::int64_t released_count = 0;
   std::int64_t acknowledged_count = 0;
-  /// Acknowledged, not cancelled, and assigned to a frame at or before the last presented tick.
+  /// Acknowledged, not cancelled, and assigned to a frame that is presented in the recording.
   std::int64_t observed_count = 0;
+  /// The same, but its frame is not, although a later one is.
+  std::int64_t unobserved_count = 0;
   std::int64_t cancelled_count = 0;
   std::int64_t refused_count = 0;
   std::int64_t deferred_count = 0;
@@ -145,6 +159,8 @@ struct HistoryFigures {
   std::int64_t retried_request_count = 0;
   /// Attempts of new requests that a cut-off voter received and answered.
   std::int64_t cut_off_attempt_count = 0;
+  /// The indexes in ClientHistory::cut_offs of those with such an attempt.
+  std::set<std::size_t> exercised_cut_offs;
 };
 
 /// The ticks and the entries from its start up to, but not including, its end.
@@ -171,6 +187,7 @@ inline constexpr std::array kPromiseStatusNames{"held", "violated", "no_evidence
 
 struct PromiseResult {
   std::string name;  ///< "P1" to "P6".
+  std::string title;
   PromiseStatus status = PromiseStatus::kNoEvidence;
   std::string summary;
 };
@@ -182,6 +199,10 @@ struct VerificationReport {
   HistoryFigures history;
   /// Findings that break no promise, such as a surface that was never presented.
   std::vector<std::string> warnings;
+  /// The sink presented ticks that the recording lacks, so the verdict covers only a part.
+  bool incomplete = false;
+  /// The first ticks are in frame logs that rotation removed or that a replaced sink kept.
+  bool lacks_earlier_frame_logs = false;
   /// Every performance in the log.
   std::vector<RecordedPerformance> performances;
   /// If set, the ticks and the requests of other performances are neither checked nor counted.
@@ -207,6 +228,8 @@ struct VerificationReport {
   [[nodiscard]] std::array<PromiseResult, kPromiseCount> judge_promises() const;
 };
 
+/// For example "1 cue" or "2 cues".
+[[nodiscard]] std::string format_quantity(std::int64_t count, std::string_view noun);
 /// For example "logs_diverge".
 [[nodiscard]] std::string_view get_check_name(Check check);
 /// 1 to 6, or 0 for a check of the recording itself.

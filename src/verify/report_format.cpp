@@ -14,9 +14,9 @@ constexpr std::size_t kMaxTextListLength = 10;
 std::string format_promises(const VerificationReport& report) {
   constexpr std::array kStatusLabels{"held", "VIOLATED", "no evidence"};
   std::string text;
-  for (const auto& [name, status, summary] : report.judge_promises()) {
-    text += fmt::format("{}  {:<11}  {}\n", name,
-                        kStatusLabels.at(static_cast<std::size_t>(status)), summary);
+  for (const auto& [name, title, status, summary] : report.judge_promises()) {
+    text += fmt::format("{}  {:<11}  {}\n{:17}{}\n", name,
+                        kStatusLabels.at(static_cast<std::size_t>(status)), title, "", summary);
   }
   for (const auto& [check, violations] : report.violations) {
     text += fmt::format("\n{} ({}):\n", get_check_name(check), violations.count);
@@ -73,9 +73,12 @@ std::string format_performances(const VerificationReport& report) {
 std::string format_figures(const VerificationReport& report) {
   const TickFigures& ticks = report.ticks;
   const CueFigures& cues = report.cues;
-  return format_row("Ticks", "{} (start-up {}, shutdown {}); sink runs {}; missing ticks {}",
-                    ticks.tick_count, ticks.startup_tick_count, ticks.shutdown_tick_count,
-                    ticks.sink_run_count, ticks.missing_tick_count) +
+  return format_row(
+             "Ticks",
+             "{} from tick {} (start-up {}, shutdown {}); sink runs {}; missing in between {}",
+             ticks.tick_count, ticks.first_tick.value_or(ShowFrame()).value,
+             ticks.startup_tick_count, ticks.shutdown_tick_count, ticks.sink_run_count,
+             ticks.missing_tick_count) +
          format_row("Defective ticks", "{}", format_defects(ticks.defects)) +
          format_row("  outside stalls", "{}", format_defects(ticks.defects_outside_stalls)) +
          format_row("Tick lateness", "at most {:.2f} ms",
@@ -142,6 +145,7 @@ json::object encode_cue_figures(const CueFigures& cues) {
           {"released_count", cues.released_count},
           {"acknowledged_count", cues.acknowledged_count},
           {"observed_count", cues.observed_count},
+          {"unobserved_count", cues.unobserved_count},
           {"cancelled_count", cues.cancelled_count},
           {"refused_count", cues.refused_count},
           {"deferred_count", cues.deferred_count},
@@ -165,7 +169,8 @@ json::array encode_performances(const VerificationReport& report) {
 }  // namespace
 
 std::string format_report_text(const VerificationReport& report, bool strict) {
-  std::string_view result = "passed";
+  std::string_view result =
+      report.incomplete ? "passed, but the recording is INCOMPLETE" : "passed";
   if (!report.has_passed(strict)) {
     result = report.violations.empty() ? "FAILED: defective ticks outside host stalls" : "FAILED";
   }
@@ -175,7 +180,7 @@ std::string format_report_text(const VerificationReport& report, bool strict) {
 
 std::string format_report_json(const VerificationReport& report, const Rig& rig, bool strict) {
   json::object promises;
-  for (const auto& [name, status, summary] : report.judge_promises()) {
+  for (const auto& [name, title, status, summary] : report.judge_promises()) {
     promises[name] = {{"status", kPromiseStatusNames.at(static_cast<std::size_t>(status))},
                       {"summary", summary}};
   }
@@ -187,6 +192,7 @@ std::string format_report_json(const VerificationReport& report, const Rig& rig,
   }
   return json::serialize(json::object{
       {"passed", report.has_passed(strict)},
+      {"incomplete", report.incomplete},
       {"promises", promises},
       {"violations", violations},
       {"ticks", encode_tick_figures(report.ticks, rig)},

@@ -5,6 +5,12 @@
 #include "verify/performances.h"
 
 namespace cuelock {
+namespace {
+
+/// The first tick of a new cluster is a few frames after frame 0.
+constexpr Duration kMaxFirstTickDelay = 1s;
+
+}  // namespace
 
 Verifier::Verifier(Evidence evidence)
     : evidence_(std::move(evidence)),
@@ -35,7 +41,29 @@ VerificationReport Verifier::finish_report() {
   const LogIndex majority_index = verify::find_majority_index(evidence_.logs);
   verify::check_logged_requests(evidence_.rig, interpreter_, majority_index, report_);
   verify::check_history(evidence_.history, interpreter_, majority_index, report_);
+  report_missing_frame_logs();
   return report_;
+}
+
+void Verifier::report_missing_frame_logs() {
+  const auto performance = report_.selected_performance.value_or(RecordedPerformance());
+  const auto first_tick = report_.ticks.first_tick;
+  if (first_tick && *first_tick <= performance.start_frame) return;
+  const auto add_cause = [&](std::string_view cause) {
+    report_.incomplete = report_.lacks_earlier_frame_logs = true;
+    report_.warnings.push_back(fmt::format("the first ticks are not checked: {}", cause));
+  };
+  if (evidence_.frame_logs_rotated) {
+    add_cause("the oldest frame logs were removed to keep within frame_log_budget_mb");
+  }
+  const bool has_first_sink_run =
+      first_tick && first_tick->value <= evidence_.rig.frame_rate.count_frames(kMaxFirstTickDelay);
+  if (!has_first_sink_run &&
+      interpreter_.is_replaced_after(evidence_.rig.get_sink(), performance.start_index)) {
+    add_cause(
+        "the sink was replaced, and its former host has their frame logs; deployment.md says how "
+        "to add them");
+  }
 }
 
 void Verifier::visit_requests(const RequestObserver& observe_request) const {

@@ -33,6 +33,8 @@ class Verifier {
   void visit_requests(const RequestObserver& observe_request) const;
 
  private:
+  void report_missing_frame_logs();
+
   const Evidence evidence_;
   VerificationReport report_;
   verify::LogInterpreter interpreter_;

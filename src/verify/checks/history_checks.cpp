@@ -95,7 +95,9 @@ class HistoryChecker {
       }
     }
     check_final_replies(attempts);
-    for (const CutOff& cut_off : history_.cut_offs) check_cut_off(attempts, cut_off);
+    for (std::size_t index = 0; index < history_.cut_offs.size(); ++index) {
+      check_cut_off(attempts, index);
+    }
   }
 
   void check_acknowledgement(const Request& request, const Reply& reply, LogIndex majority_index) {
@@ -130,7 +132,8 @@ class HistoryChecker {
   }
 
   /// A cut-off voter may repeat the acknowledgement of a request that the majority received.
-  void check_cut_off(const Attempts& attempts, const CutOff& cut_off) {
+  void check_cut_off(const Attempts& attempts, std::size_t cut_off_index) {
+    const CutOff& cut_off = history_.cut_offs[cut_off_index];
     auto first_sent_elsewhere = LocalTime::max();
     for (const ClientAttempt* attempt : attempts) {
       if (!cut_off.voters.test(attempt->voter.value) ||
@@ -144,6 +147,7 @@ class HistoryChecker {
         continue;
       }
       ++report_.history.cut_off_attempt_count;
+      report_.history.exercised_cut_offs.insert(cut_off_index);
       if (attempt->reply->status == ReplyStatus::kAcknowledged) {
         report_.add_violation(Check::kAcknowledgedWhileCutOff,
                               "voter-{} acknowledged the new request {:?} while it was cut off",

@@ -54,7 +54,10 @@ const JudgedRecord* SurfaceChecker::check_tick(Records records, const ExpectedFr
 bool SurfaceChecker::finish_recording(std::int64_t all_blank_count) {
   const auto max_shutdown_ticks = rig_.frame_rate.count_frames(kMaxShutdownDuration);
   const bool dark = fence_ && blank_.tick_count - all_blank_count > max_shutdown_ticks;
-  if (dark) ++report_.ticks.dark_interval_count;
+  if (dark) {
+    ++report_.ticks.dark_interval_count;
+    report_blank_interval(blank_.tick_count - all_blank_count);
+  }
   auto& tick_count = fence_ ? report_.ticks.shutdown_tick_count : report_.ticks.startup_tick_count;
   tick_count = std::max(tick_count, dark ? all_blank_count : blank_.tick_count);
   const std::string& name = rig_.surfaces[surface_.value].name;
@@ -129,7 +132,7 @@ void SurfaceChecker::check_blank_tick(Records records, const ExpectedFrame& expe
                     "was good, but its surface was blank");
     }
   }
-  ++blank_.tick_count;
+  if (blank_.tick_count++ == 0) blank_.first_tick = expected.frame;
   if (delivered && !stalled) ++blank_.delivered_count;
 }
 
@@ -140,6 +143,7 @@ void SurfaceChecker::check_resumption(const JudgedRecord& presented, ShowFrame t
     figures.startup_tick_count = std::max(figures.startup_tick_count, blank_.tick_count);
     return;
   }
+  if (blank_.tick_count > 0) report_blank_interval(blank_.tick_count);
   const bool takeover = fence_known_ && presented.record.epoch != fence_->epoch;
   const bool slow_takeover = takeover && blank_.delivered_count > kMaxTakeoverBlankTicks &&
                              blank_.tick_count - blank_.delivered_count <= kMaxTakeoverBlankTicks;
@@ -148,8 +152,12 @@ void SurfaceChecker::check_resumption(const JudgedRecord& presented, ShowFrame t
   if (!takeover) return;
 
   if (slow_takeover) {
-    add_violation(Check::kSlowTakeover, tick, presented,
-                  fmt::format("took over after {} blank ticks", blank_.tick_count));
+    add_violation(
+        Check::kSlowTakeover, tick, presented,
+        fmt::format(
+            "took over after {} blank ticks although records arrived in time; check the network, "
+            "because a standby that cannot receive from the sink leaves the same recording",
+            blank_.tick_count));
   }
   ++figures.takeover_count;
   if (!dark) {
@@ -159,6 +167,14 @@ void SurfaceChecker::check_resumption(const JudgedRecord& presented, ShowFrame t
   if (figures.takeovers.size() < kMaxListedEvents) {
     figures.takeovers.push_back(
         {surface_, tick, presented.player, presented.record.epoch, blank_.tick_count, dark});
+  }
+}
+
+void SurfaceChecker::report_blank_interval(std::int64_t tick_count) {
+  ++report_.ticks.blank_interval_count;
+  auto& intervals = report_.ticks.blank_intervals;
+  if (intervals.size() < kMaxListedEvents) {
+    intervals.push_back({surface_, blank_.first_tick, tick_count});
   }
 }
 

@@ -33,11 +33,13 @@ class SurfaceChecker {
   void check_epoch(const JudgedRecord& presented, ShowFrame tick);
   void check_blank_tick(Records records, const ExpectedFrame& expected, bool stalled);
   void check_resumption(const JudgedRecord& presented, ShowFrame tick);
+  void report_blank_interval(std::int64_t tick_count);
   void add_violation(Check check, ShowFrame tick, const JudgedRecord& judged,
                      const std::string& description);
 
   /// The ticks since the last presented frame.
   struct BlankInterval {
+    ShowFrame first_tick;
     std::int64_t tick_count = 0;
     /// Those outside host stalls for which a record, good or not, arrived in time.
     std::int64_t delivered_count = 0;

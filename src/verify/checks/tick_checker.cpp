@@ -1,5 +1,6 @@
 #include "verify/checks/tick_checker.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace cuelock::verify {
@@ -26,7 +27,7 @@ void TickChecker::begin_sink_run() {
 void TickChecker::check_tick(const ClosedTick& tick, std::int64_t dropped_count) {
   advance_release(tick.release_index);
   if (!report_.is_selected(tick.tick)) return;
-  ++report_.ticks.tick_count;
+  if (report_.ticks.tick_count++ == 0) report_.ticks.first_tick = tick.tick;
   if (sink_restarted_) ++report_.ticks.sink_run_count;
   const Duration period = evidence_.rig.frame_rate.get_period();
   const LocalTime start = tick.presented_at - tick.lateness;
@@ -37,7 +38,7 @@ void TickChecker::check_tick(const ClosedTick& tick, std::int64_t dropped_count)
   const SurfaceSet presented = check_surfaces(tick, stalled, defects);
   all_blank_count_ = presented.empty() ? all_blank_count_ + 1 : 0;
   if (!presented.empty()) {
-    last_presented_tick_ = tick.tick;
+    add_presented_tick(tick.tick);
     check_cut_offs(tick, defects);
   }
   // Before the first presented frame, a late tick delays nothing.
@@ -66,23 +67,59 @@ void TickChecker::finish_recording(LogIndex release_index) {
                           report_.ticks.tick_count);
     return;
   }
-  ShowFrame last_received_frame;
+  check_coverage();
+}
+
+void TickChecker::check_coverage() {
+  const ShowFrame first_tick = report_.ticks.first_tick.value();
+  const ShowFrame last_tick = last_tick_.value();
+  ShowFrame first_assigned_frame = first_tick;
+  ShowFrame last_received_frame = last_tick;
+  CueFigures& cues = report_.cues;
   for (const auto& [index, logged] : interpreter_.get_requests()) {
     if (!interpreter_.has_run(logged) || !logged.is_timed() || !report_.is_selected(index))
       continue;
+    const ShowFrame frame = logged.stamped.assigned_frame;
+    first_assigned_frame = std::min(first_assigned_frame, frame);
     last_received_frame = std::max(last_received_frame, logged.stamped.received_frame);
     if (logged.acknowledged && logged.is_cue() && interpreter_.is_executable(logged) &&
-        logged.stamped.assigned_frame <= *last_presented_tick_) {
-      ++report_.cues.observed_count;
+        frame <= last_presented_tick_) {
+      ++(was_presented(frame) ? cues.observed_count : cues.unobserved_count);
     }
   }
-  // No later block counts the ticks that were dropped at the end, but a release proves they
-  // existed.
-  if (last_tick_ && last_received_frame > *last_tick_) {
-    report_.warnings.push_back(
-        fmt::format("the recording ends at tick {}, but the sink ran until at least tick {}",
-                    last_tick_->value, last_received_frame.value));
+  const auto report_incomplete = [&](std::string warning) {
+    report_.incomplete = true;
+    report_.warnings.push_back(std::move(warning));
+  };
+  // No block counts the ticks that are missing at either end, but a release proves they existed.
+  if (first_assigned_frame < first_tick) {
+    report_incomplete(fmt::format("the recording starts at tick {}, but a request ran at frame {}",
+                                  first_tick.value, first_assigned_frame.value));
   }
+  if (last_received_frame > last_tick) {
+    report_incomplete(
+        fmt::format("the recording ends at tick {}, but the sink ran until at least tick {}",
+                    last_tick.value, last_received_frame.value));
+  }
+  if (cues.unobserved_count > 0) {
+    report_incomplete(
+        fmt::format("P1 does not cover {} whose frame is not presented in the recording",
+                    format_quantity(cues.unobserved_count, "acknowledged cue")));
+  }
+}
+
+void TickChecker::add_presented_tick(ShowFrame tick) {
+  last_presented_tick_ = tick;
+  if (presented_ranges_.empty() || tick > presented_ranges_.back().second + 1) {
+    presented_ranges_.emplace_back(tick, tick);
+  }
+  presented_ranges_.back().second = std::max(presented_ranges_.back().second, tick);
+}
+
+bool TickChecker::was_presented(ShowFrame frame) const {
+  const auto range = std::ranges::partition_point(
+      presented_ranges_, [&](const auto& candidate) { return candidate.second < frame; });
+  return range != presented_ranges_.end() && range->first <= frame;
 }
 
 void TickChecker::advance_release(LogIndex release_index) {
@@ -112,6 +149,7 @@ void TickChecker::check_order(ShowFrame tick, std::int64_t dropped_count, TickDe
                           previous.value);
   } else if (missing_count > 0) {
     report_.ticks.missing_tick_count += missing_count;
+    if (dropped_count > 0) report_.incomplete = true;
     auto& gaps = report_.ticks.gaps;
     if (gaps.size() < kMaxListedEvents) {
       gaps.push_back({previous, tick, missing_count > dropped_count});

@@ -21,6 +21,10 @@ class TickChecker {
 
  private:
   void advance_release(LogIndex release_index);
+  /// Compares the frames of the logged requests with those of the recording.
+  void check_coverage();
+  void add_presented_tick(ShowFrame tick);
+  [[nodiscard]] bool was_presented(ShowFrame frame) const;
   void check_order(ShowFrame tick, std::int64_t dropped_count, TickDefects& defects);
   void group_records(const ClosedTick& tick);
   /// Returns the presented surfaces.
@@ -38,6 +42,8 @@ class TickChecker {
   DefectCounter defects_outside_stalls_;
   std::optional<ShowFrame> last_tick_;
   std::optional<ShowFrame> last_presented_tick_;
+  /// The first and the last tick of each range of consecutive presented ticks, in ascending order.
+  std::vector<std::pair<ShowFrame, ShowFrame>> presented_ranges_;
   /// The recorded ticks after `last_presented_tick_`.
   std::int64_t all_blank_count_ = 0;
   bool sink_restarted_ = false;

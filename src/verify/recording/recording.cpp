@@ -23,6 +23,8 @@ Result<Evidence> read_evidence(const ClusterConfig& config, const VerifyOptions&
   auto logs = read_cluster_logs(config, log_damage);
   if (!logs) return tl::unexpected(logs.error());
   Evidence evidence{config.rig, std::move(*logs)};
+  evidence.frame_logs_rotated =
+      read_last_rotated_part(config.get_node(config.rig.get_sink()).data_directory).has_value();
 
   auto history = read_recorded_history(config, options);
   if (!history) return tl::unexpected(history.error());
@@ -82,12 +84,6 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   }
   // A damaged cue log breaks a promise only if the other logs are no majority.
   report.warnings.insert(report.warnings.begin(), log_damage.begin(), log_damage.end());
-  if (const auto& sink = config.get_node(config.rig.get_sink());
-      read_last_rotated_part(sink.data_directory)) {
-    report.warnings.emplace_back(
-        "the oldest frame logs were removed to keep within frame_log_budget_mb, so their ticks are "
-        "not checked");
-  }
   return report;
 }
 

@@ -58,6 +58,19 @@ TEST_F(ReportPage, ViolationChangesTheVerdict) {
                                    HasSubstr("wrong_show_frame (1)"), Not(HasSubstr("passed"))));
 }
 
+TEST_F(ReportPage, IncompleteRecordingQualifiesTheVerdict) {
+  verification.incomplete = true;
+  EXPECT_THAT(render_html(), AllOf(HasSubstr("the recording is incomplete"),
+                                   Not(HasSubstr("Verification passed"))));
+}
+
+TEST_F(ReportPage, ListsBlankIntervals) {
+  verification.ticks.blank_interval_count = 1;
+  verification.ticks.blank_intervals = {{SurfaceId(0), ShowFrame(120), 11}};
+  EXPECT_THAT(render_html(),
+              HasSubstr(fmt::format("<td>120<td>{}<td>11", fixtures::make_rig().surfaces[0].name)));
+}
+
 TEST_F(ReportPage, TablesAreBoundedAndTheirTotalsAreNot) {
   auto logged = make_acknowledged_cue("cue", 100);
   ++logged.stamped.assigned_frame;

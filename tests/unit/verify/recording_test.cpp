@@ -107,7 +107,9 @@ TEST_F(RecordedShow, DistinguishesRotationFromAMissingPart) {
   EXPECT_TRUE(report.has_passed(true));
   EXPECT_EQ(report.ticks.sink_run_count, 1);
   EXPECT_LT(report.ticks.tick_count, std::ssize(show.ticks));
-  EXPECT_THAT(report.warnings, ElementsAre(HasSubstr("frame_log_budget_mb")));
+  EXPECT_THAT(report.warnings,
+              ElementsAre(HasSubstr("the recording starts"), HasSubstr("P1 does not cover"),
+                          HasSubstr("frame_log_budget_mb")));
 
   for (const std::size_t index : {0, 2}) {
     const auto path = list_frame_logs(get_sink_directory()).at(index);

@@ -7,17 +7,22 @@ namespace {
 using testing::HasSubstr;
 using ReportFormat = VerifierFixture;
 
-TEST_F(ReportFormat, PrintsOneLinePerPromiseAndThenTheFigures) {
-  EXPECT_EQ(
-      format_report_text(verify_show()),
-      R"(P1  held         3 acknowledged cues are on a majority; 2 were due and took effect on their frames
-P2  held         150 records in 40 ticks agree on show frame and cue sequence
-P3  held         one epoch per surface; 1 takeovers, at most 0 blank ticks each
-P4  held         2 cues got their requested frames, 1 were deferred within limits, 1 refused
-P5  held         cut-off voters acknowledged none of 1 new attempts; 11 ticks stayed correct
-P6  held         no request ran twice; 1 retried requests have no conflicting final replies
+TEST_F(ReportFormat, PrintsThePromisesAndThenTheFigures) {
+  EXPECT_EQ(format_report_text(verify_show()),
+            R"(P1  held         An acknowledged cue runs on every surface at its frame.
+                 a majority has 3 acknowledged cues; the recording shows 2 on the assigned frame
+P2  held         All surfaces show the same frame and cue sequence.
+                 150 records in 40 ticks agree on show frame and cue sequence
+P3  held         A takeover is fenced and leaves at most 2 blank ticks.
+                 one epoch per surface; 1 takeover, at most 0 blank ticks each
+P4  held         A late cue is refused or gets a later, reported frame.
+                 2 cues got the requested frame; 1 deferred within limits, 1 refused
+P5  held         A cut-off minority keeps playing and accepts no cue.
+                 cut-off voters received 1 new attempt and acknowledged none; 11 ticks stayed correct
+P6  held         A retried request runs at most once.
+                 no request ran twice; the final replies to 1 retried request do not conflict
 
-Ticks            40 (start-up 0, shutdown 0); sink runs 1; missing ticks 0
+Ticks            40 from tick 100 (start-up 0, shutdown 0); sink runs 1; missing in between 0
 Defective ticks  0 (split 0, blank 0, rewound 0, skipped 0, wrong content 0, late 0)
   outside stalls 0 (split 0, blank 0, rewound 0, skipped 0, wrong content 0, late 0)
 Tick lateness    at most 0.05 ms
@@ -44,7 +49,9 @@ TEST_F(ReportFormat, ClaimsNoPromiseWithoutEvidence) {
 TEST_F(ReportFormat, CountsEveryViolationButKeepsOnlyTheFirstExamples) {
   for (int tick = 105; tick < 112; ++tick) get_record(tick, 1, 0).record.cue_sequence = 0;
   const auto text = format_report_text(verify_show());
-  EXPECT_THAT(text, HasSubstr("P2  VIOLATED     wrong_cue_sequence (7)"));
+  EXPECT_THAT(text,
+              HasSubstr("P2  VIOLATED     All surfaces show the same frame and cue sequence.\n"
+                        "                 wrong_cue_sequence (7)"));
   EXPECT_THAT(text,
               HasSubstr("tick 109: the record of surface-1-a has cue_sequence 0; expected 1"));
   EXPECT_THAT(text, testing::Not(HasSubstr("tick 110")));

@@ -25,6 +25,7 @@ class TickChecks : public VerifierFixture {
 TEST_F(TickChecks, AcceptsTheValidShow) {
   expect_violations({});
   EXPECT_TRUE(report.has_passed(true));
+  EXPECT_FALSE(report.incomplete);
   EXPECT_EQ(report.ticks.defects, DefectCounts());
   EXPECT_THAT(report.ticks.takeovers,
               ElementsAre(FieldsAre(SurfaceId(0), ShowFrame(120), NodeId(5), Epoch(2), 0, false)));
@@ -122,6 +123,34 @@ TEST_F(TickChecks, ReportsTicksDroppedAtEitherEndOfTheRecording) {
       ElementsAre("the recording ends at tick 112, but the sink ran until at least tick 115"));
 }
 
+TEST_F(TickChecks, DoesNotClaimACueBeforeTheFirstTick) {
+  ticks.erase(ticks.begin(), ticks.find(106));
+  expect_violations({});
+  EXPECT_EQ(report.cues.observed_count, 1);
+  EXPECT_THAT(report.warnings,
+              ElementsAre("the recording starts at tick 106, but a request ran at frame 105",
+                          testing::StartsWith("P1 does not cover 1 acknowledged cue ")));
+  EXPECT_THAT(format_report_text(report), testing::EndsWith("INCOMPLETE\n"));
+}
+
+TEST_F(TickChecks, DoesNotClaimACueInAGapOrOnABlankTick) {
+  ticks.erase(105);
+  sink_runs[106] = SinkMarker::kKept;
+  for (const int surface : {0, 1}) remove_records(112, 112, surface);
+  expect_violations({});
+  EXPECT_EQ(report.cues.unobserved_count, 2);
+  EXPECT_EQ(report.judge_promises()[0].status, PromiseStatus::kNoEvidence);
+}
+
+TEST_F(TickChecks, WarnsOfTheFrameLogsOfAReplacedSink) {
+  operations.emplace_back(HostAssignment{NodeId(0), 1, "spare-0"});
+  EXPECT_FALSE(verify_show().incomplete);
+  operations.emplace_back(HostAssignment{rig.get_sink(), 1, "spare-1"});
+  expect_violations({});
+  EXPECT_TRUE(report.incomplete);
+  EXPECT_THAT(report.warnings, ElementsAre(testing::HasSubstr("the sink was replaced")));
+}
+
 TEST_F(TickChecks, DetectsTwoPresentedRecords) {
   get_record(110, 1, 1).verdict = Verdict::kPresented;
   expect_violations({Check::kSeveralPresented});
@@ -167,6 +196,7 @@ TEST_F(TickChecks, DetectsATakeoverWithThreeBlankTicksOutsideStalls) {
   delay_takeover(3);
   expect_violations({Check::kSlowTakeover});
   EXPECT_EQ(report.ticks.max_takeover_blank_ticks, 3);
+  EXPECT_THAT(format_report_text(report), testing::HasSubstr("cannot receive from the sink"));
   stalls = {{get_tick_start(119), get_tick_start(120)}};
   expect_violations({});
 }
@@ -179,6 +209,8 @@ TEST_F(TickChecks, CountsAGapWithoutRecordsAsADarkSurface) {
   EXPECT_EQ(report.ticks.max_takeover_blank_ticks, 0);
   EXPECT_EQ(report.ticks.takeovers.at(0).blank_tick_count, 5);
   EXPECT_TRUE(report.ticks.takeovers.at(0).after_dark);
+  EXPECT_THAT(report.ticks.blank_intervals,
+              ElementsAre(FieldsAre(SurfaceId(0), ShowFrame(115), 5)));
 }
 
 TEST_F(TickChecks, CountsStartupAndShutdownSeparately) {
