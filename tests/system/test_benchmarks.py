@@ -1,10 +1,11 @@
 """The fault and load scenarios of `cuelock bench` at small sizes: outcomes, not timings."""
 
 import json
+import subprocess
 
 import pytest
 
-from harness.cluster import run_cuelock
+from harness.cluster import BINARY, run_cuelock
 
 BURST_SIZE = 20
 
@@ -53,6 +54,29 @@ def test_console_flood_measures_only_the_quiet_console(cluster_directory):
     assert figures["cues"] == 3 * 20
     assert figures["same_flood_acked_per_s"] > 20
     assert figures["other_flood_acked_per_s"] > 20
+
+
+def test_full_show_fails_at_the_start_without_nft(cluster_directory):
+    script = 'mount --bind /dev/null /usr/sbin/nft && exec "$@"'
+    command = [
+        BINARY,
+        "bench",
+        "full_show",
+        "--surfaces",
+        "2",
+        "--media-bytes",
+        "1",
+        "--keep",
+        cluster_directory,
+    ]
+    result = subprocess.run(
+        ["unshare", "--mount", "sh", "-c", script, "sh", *command],
+        capture_output=True,
+        text=True,
+        timeout=10,
+    )
+    assert result.returncode != 0 and "package nftables" in result.stderr
+    assert not cluster_directory.exists()
 
 
 def test_short_full_show_has_the_whole_load_and_every_fault(cluster_directory, media_parent):

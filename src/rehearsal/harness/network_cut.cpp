@@ -42,19 +42,24 @@ Pipe start_nft() {
 
 void run_nft_script(Pipe input, const std::string& script) {
   if (std::fputs(script.c_str(), input.get()) < 0 || ::pclose(input.release()) != 0) {
-    throw std::runtime_error("/usr/sbin/nft failed; this scenario needs the nftables package");
+    throw std::runtime_error("/usr/sbin/nft failed; this scenario needs a kernel with nftables");
   }
 }
 
 }  // namespace
 
 void enter_private_network() {
+  check_system_call(::access("/usr/sbin/nft", X_OK),
+                    "this scenario needs /usr/sbin/nft from the package nftables");
   if (::geteuid() != 0) become_namespace_root();
   check_system_call(::unshare(CLONE_NEWNET), "cannot create a network namespace");
   const FileDescriptor socket(check_system_call(::socket(AF_INET, SOCK_DGRAM, 0), "socket"));
   ifreq request{.ifr_ifrn = {"lo"}, .ifr_ifru = {.ifru_flags = IFF_UP}};
   check_system_call(::ioctl(socket.get(), SIOCSIFFLAGS, &request), "cannot enable interface lo");
   has_private_network = true;
+  // Fails now, and not at the first cut, if the kernel lacks nftables.
+  run_nft_script(start_nft(), "add table ip cut\n");
+  NetworkCut::end_cut();
 }
 
 NetworkCut::NetworkCut(const ClusterConfig& config, VoterSet voters) : nft_input_(start_nft()) {

@@ -9,7 +9,7 @@
 namespace cuelock {
 
 /// Moves this process to a new network namespace that has only a loopback interface. Call it before
-/// any thread starts. Throws std::system_error where namespaces are not permitted.
+/// any thread starts. Throws std::runtime_error where namespaces or nft are unavailable.
 void enter_private_network();
 
 /// Drops every packet between some voters and the other nodes, with nftables. Clients still reach

@@ -69,7 +69,10 @@ class Rehearsal {
   /// `draw_fault_surface` no longer returns `surface`. The rig must have another one.
   void exempt_from_faults(SurfaceId surface) { exempt_surface_ = surface; }
   void record_fault(InjectedFault fault) { faults_.push_back(std::move(fault)); }
-  void record_cut_off(const CutOff& cut_off) { history_.cut_offs.push_back(cut_off); }
+  void record_cut_off(const CutOff& cut_off) {
+    history_.cut_offs.push_back(cut_off);
+    evidence_.expect_cut_off_reply();
+  }
 
   [[nodiscard]] const RehearsalOptions& get_options() const { return options_; }
   [[nodiscard]] std::size_t get_burst_count(std::size_t default_count) const {

@@ -9,8 +9,12 @@ void FaultEvidence::expect_record(std::string description, TimeInterval interval
   unmet_record_expectations_.emplace_back(std::move(description), interval, std::move(predicate));
 }
 
-void FaultEvidence::expect_in_report(std::string description, ReportPredicate predicate) {
-  report_expectations_.emplace_back(std::move(description), std::move(predicate));
+void FaultEvidence::expect_stale_epoch(NodeId player, Epoch successor_epoch, LocalTime start) {
+  expect_record("a rejection of the resumed primary's stale epoch", {start, kDistantFuture},
+                [=](const auto& judged) {
+                  return judged.player == player && judged.verdict == Verdict::kStaleEpoch &&
+                         judged.record.epoch < successor_epoch;
+                });
 }
 
 void FaultEvidence::expect_takeover(std::string description, NodeId successor, Epoch previous_epoch,
@@ -36,8 +40,9 @@ std::vector<std::string> FaultEvidence::list_missing(const VerificationReport& r
   auto descriptions = missing_descriptions_;
   std::ranges::transform(unmet_record_expectations_, std::back_inserter(descriptions),
                          &RecordExpectation::description);
-  for (const auto& [description, predicate] : report_expectations_) {
-    if (!predicate(report)) descriptions.push_back(description);
+  for (std::size_t index = 0; index < cut_off_count_; ++index) {
+    if (report.history.exercised_cut_offs.contains(index)) continue;
+    descriptions.push_back(fmt::format("a reply from the minority during cut-off {}", index + 1));
   }
   return descriptions;
 }

@@ -15,15 +15,18 @@ namespace cuelock {
 class FaultEvidence {
  public:
   using RecordPredicate = std::function<bool(const JudgedRecord&)>;
-  using ReportPredicate = std::function<bool(const VerificationReport&)>;
 
   /// A tick that was closed during `interval` must have a record that satisfies `predicate`.
   void expect_record(std::string description, TimeInterval interval, RecordPredicate predicate);
-  void expect_in_report(std::string description, ReportPredicate predicate);
+  /// Call it once for each cut-off in the history. Its voters must answer a new request during it.
+  void expect_cut_off_reply() { ++cut_off_count_; }
   /// `successor` must be presented with an epoch above `previous_epoch`, by `last_tick`. It does
   /// not use the report's list of takeovers, which is bounded.
   void expect_takeover(std::string description, NodeId successor, Epoch previous_epoch,
                        ShowFrame last_tick);
+  /// After `start`, the sink must reject a record of `player` with an epoch below
+  /// `successor_epoch`. A later stall of that player has a higher epoch.
+  void expect_stale_epoch(NodeId player, Epoch successor_epoch, LocalTime start);
   /// For an effect that the caller has already found to be missing.
   void report_missing(std::string description);
 
@@ -37,14 +40,10 @@ class FaultEvidence {
     TimeInterval interval;
     RecordPredicate predicate;
   };
-  struct ReportExpectation {
-    std::string description;
-    ReportPredicate predicate;
-  };
 
   std::vector<RecordExpectation> unmet_record_expectations_;
   std::vector<std::string> missing_descriptions_;
-  std::vector<ReportExpectation> report_expectations_;
+  std::size_t cut_off_count_ = 0;
 };
 
 }  // namespace cuelock

@@ -40,6 +40,19 @@ TEST(FaultEvidence, FindsATakeoverThatTheReportDoesNotList) {
   EXPECT_THAT(evidence.list_missing({}), IsEmpty());
 }
 
+TEST(FaultEvidence, LaterFaultIsNoEvidenceOfAnEarlierOne) {
+  FaultEvidence evidence;
+  for (const int successor_epoch : {2, 4}) {
+    evidence.expect_stale_epoch(NodeId(4), Epoch(successor_epoch), LocalTime());
+    evidence.expect_cut_off_reply();
+  }
+  JudgedRecord judged{.player = NodeId(4), .verdict = Verdict::kStaleEpoch};
+  judged.record.epoch = Epoch(3);
+  evidence.observe_tick(LocalTime(), {judged});
+  EXPECT_THAT(evidence.list_missing({.history = {.exercised_cut_offs = {1}}}),
+              ElementsAre(HasSubstr("stale epoch"), HasSubstr("cut-off 1")));
+}
+
 TEST(RehearsalResult, FailsOnAViolationOrMissingEvidence) {
   RehearsalResult result;
   EXPECT_TRUE(result.has_passed());
