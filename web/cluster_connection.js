@@ -71,6 +71,15 @@ export class ClusterConnection {
     return links.find((link) => link.isResponsive() && link.status?.node === name);
   }
 
+  /**
+   * The node that answers at `url`.
+   * @param {string} url
+   */
+  findNodeName(url) {
+    const link = this.#linksByOrigin.get(new URL(url).origin);
+    return link?.isResponsive() ? link.status?.node : undefined;
+  }
+
   /** @param {string} url */
   #addLink(url) {
     const { origin } = new URL(url);

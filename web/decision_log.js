@@ -3,6 +3,16 @@ import { describeResult, formatCode } from "./format.js";
 
 const MAX_ROW_COUNT = 40;
 const FIRING_VERBS = new Set(["go", "start", "goto", "back"]);
+/** A decision has no field for these commands, so they are recognized by their generated ids. */
+const SHOW_LOAD_ID = /^(initial-show$|show-[0-9a-f]{16})/;
+const MEDIA_SWITCH_ID = /^media-cli-[0-9a-f]{16}$/;
+
+/** @param {Decision} decision */
+function formatCommand({ verb, cue_number = "", request_id }) {
+  if (verb) return `${formatCode(verb).toUpperCase()} ${cue_number}`;
+  if (SHOW_LOAD_ID.test(request_id)) return "LOAD SHOW";
+  return MEDIA_SWITCH_ID.test(request_id) ? "ACTIVATE MEDIA" : request_id;
+}
 
 /** The latest commands of all consoles, and the last result of each list cue. */
 export class DecisionLog {
@@ -36,12 +46,11 @@ export class DecisionLog {
   render() {
     renderChildren(getElement("decisions"), this.#decisions, (row, decision) => {
       const [command, source, requested, assigned] = row.children;
-      const { verb, cue_number = "", request_id } = decision;
-      setText(command, verb ? `${formatCode(verb).toUpperCase()} ${cue_number}` : request_id);
+      setText(command, formatCommand(decision));
       setText(source, decision.console);
       setText(requested, decision.requested_frame || "");
       setIndication(assigned, describeResult(decision));
-      setAttribute(row, "title", decision.message ?? request_id);
+      setAttribute(row, "title", decision.message ?? decision.request_id);
     });
   }
 }

@@ -18,7 +18,8 @@ export async function reportCommand(name, pendingResult) {
   if (result.status === "acknowledged") {
     showFeedback(severity, `${subject}: ${result.assigned_frame ? "frame " : ""}${text}`);
   } else {
-    showFeedback(severity, `${subject} ${result.status}. ${result.message}`);
+    const reason = result.reason ? `: ${text}` : "";
+    showFeedback(severity, `${subject} ${result.status}${reason}. ${result.message}`);
   }
   return result;
 }

@@ -34,8 +34,9 @@ function renderAlarms(status) {
   setVisible(getElement("no-alarms"), alarms.length === 0);
   renderChildren(getElement("alarms"), alarms, (item, alarm) => {
     const severity = isWarning(alarm) ? "warning" : "error";
-    setIndication(item.children[0], { severity, text: formatCode(alarm.code) });
-    setText(item.children[1], alarm.message);
+    const [code, message] = item.querySelectorAll("summary > *");
+    setIndication(code, { severity, text: formatCode(alarm.code) });
+    setText(message, alarm.message);
   });
 }
 
@@ -100,6 +101,15 @@ export function renderHealth(status, rig, connection) {
     );
     const hasClock = nodeStatus && nodeStatus.show_frame !== null;
     setText(clockError, hasClock ? `±${formatMilliseconds(nodeStatus.clock_error_ns, 2)}` : "–");
+  });
+  // A spare serves HTTP only while it runs a voter or the sink.
+  renderChildren(getElement("spares"), rig.spares ?? [], (row, { name, http_url }) => {
+    const node = connection.findNodeName(http_url);
+    setText(row.children[0], name);
+    setIndication(
+      row.children[1],
+      node ? { severity: "ok", text: node } : { severity: "inactive", text: "Spare" },
+    );
   });
   renderAlarms(status);
   renderRecovery(

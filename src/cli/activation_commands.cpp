@@ -5,6 +5,7 @@
 #include "api/media_json.h"
 #include "cli/submission.h"
 #include "client/cluster_client.h"
+#include "client/cue_file.h"
 #include "client/text_format.h"
 #include "client/version_prefix.h"
 #include "config/media_versions.h"
@@ -22,6 +23,8 @@ struct ActivationArguments {
 
 Result<ExitStatus> submit_media_switch(SubmissionArguments arguments, MediaVersion version) {
   arguments.fields["media_version"] = format_media_version(version);
+  // web/decision_log.js recognizes this prefix.
+  arguments.fields.emplace("request_id", "media-" + generate_request_id());
   if (!arguments.json) fmt::print("Activating version {}.\n", format_media_version(version));
   return submit_fields(arguments);
 }

@@ -270,6 +270,7 @@ def test_markup_and_formulas_stay_text(cluster, page):
     page.wait_for_text("#cues", FORMULA)
     assert page.list_texts("#cues span") == texts
     assert set(texts) <= set(page.list_texts("#decisions span"))
+    assert page.list_texts("#decisions span").count("LOAD SHOW") == 2
     assert set(texts) <= set(page.list_texts("#decisions small"))
     assert page.get_text("#show-name") == MARKUP
     assert page.list_texts("#injected") == []
@@ -319,6 +320,8 @@ def test_large_rig_and_list_are_operable(browser):
             browser.wait_for_text("#cues [aria-selected=true]", "Cue 30000")
             assert len(browser.list_texts("#cues > *")) < 30
             assert len(browser.list_texts(".tile")) == 512
+            assert browser.get_text("#spares") == "spare-0voter-0"
+            assert browser.find_element("#alarms").size["height"] < 120
             browser.press_keys(Keys.SPACE)
             browser.wait_for_text("#cues [aria-current=true]", "Cue 2")
         finally:

@@ -74,7 +74,10 @@ class MockVoter:
             "show_frame": frame,
             "clock_error_ns": 50_000,
             "release_margin_ns": None,
-            "alarms": [],
+            "alarms": [
+                {"code": code, "message": "Long advice. " * 50}
+                for code in ["go_refused", "no_standby"]
+            ],
             "show": {"name": "Mock", "log_index": 1, "lists": [cue_list]},
             "surfaces": [make_surface_status(index, frame) for index in range(len(self.surfaces))],
             "players": [
@@ -90,6 +93,7 @@ class MockVoter:
             "lead_frames": 3,
             "voters": [{"name": "voter-0", "http_url": self.url}],
             "sink": {"name": "sink", "http_url": self.url},
+            "spares": [{"name": "spare-0", "http_url": self.url}],
             "surfaces": self.surfaces,
         }
         return {"access": "operator", "rig": rig}
