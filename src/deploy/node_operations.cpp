@@ -2,6 +2,9 @@
 
 #include <thread>
 
+#include "config/endpoints.h"
+#include "http/certificate_chain.h"
+#include "maintenance/maintenance_client.h"
 #include "system/clock.h"
 
 namespace cuelock {
@@ -40,8 +43,9 @@ bool poll_until(const std::function<bool()>& condition, Duration timeout) {
 Result<> wait_until_in_service(const ClusterClient& client, const Rig& rig, NodeId node) {
   const Role role = rig.get_role(node);
   std::optional<ShowFrame> first_frame;
+  Result<NodeStatus> status;
   const auto is_in_service = [&] {
-    const auto status = client.fetch_status(role == Role::kVoter ? node : rig.get_sink());
+    status = client.fetch_status(role == Role::kVoter ? node : rig.get_sink());
     if (!status) return false;
     if (role == Role::kVoter) {
       return status->standing == Standing::kAdmitted && status->healthy_voters[node.value];
@@ -53,8 +57,9 @@ Result<> wait_until_in_service(const ClusterClient& client, const Rig& rig, Node
            (surface.on_air == node || surface.standby == node);
   };
   if (poll_until(is_in_service, kCatchUpTimeout)) return {};
-  return make_error("{} is not in service after {} s; see its log and `cuelock status`",
-                    rig.get_node_name(node), kCatchUpTimeout / 1s);
+  return make_error("{} is not in service after {} s; {}", rig.get_node_name(node),
+                    kCatchUpTimeout / 1s,
+                    status ? "see its log and `cuelock status`" : status.error().message);
 }
 
 Result<SurfaceStatus> wait_for_standby(const ClusterClient& client, const Rig& rig,
@@ -71,6 +76,15 @@ Result<> put_on_air(const ClusterClient& client, const Rig& rig, NodeId player) 
   if (wait_for_surface(client, rig, rig.get_surface(player), is_on_air)) return {};
   return make_error("{} did not go on air; it must be the standby and not drained",
                     rig.get_node_name(player));
+}
+
+Result<> check_tls_files(const ClusterConfig& config, NodeId endpoint, Duration time_ahead) {
+  const auto inspection = MaintenanceClient(config, endpoint).inspect_tls();
+  if (!inspection) return tl::unexpected(inspection.error());
+  if (!inspection->error.empty()) return make_error("{}", inspection->error);
+  return verify_certificate_chain(inspection->certificate_chain, config.tls.value().authority,
+                                  get_endpoint(config, endpoint).host,
+                                  std::chrono::system_clock::now() + time_ahead);
 }
 
 }  // namespace cuelock

@@ -24,4 +24,9 @@ using ProgressHandler = std::function<void(const std::string&)>;
 /// Requests a takeover, and waits until the sink presents `player`.
 [[nodiscard]] Result<> put_on_air(const ClusterClient& client, const Rig& rig, NodeId player);
 
+/// Fails unless `endpoint` has TLS files that this directory's commands accept `time_ahead` from
+/// now. Requires `config.tls`.
+[[nodiscard]] Result<> check_tls_files(const ClusterConfig& config, NodeId endpoint,
+                                       Duration time_ahead = {});
+
 }  // namespace cuelock

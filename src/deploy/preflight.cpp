@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "config/endpoints.h"
 #include "deploy/node_operations.h"
 #include "maintenance/maintenance_client.h"
 
@@ -13,6 +14,7 @@ namespace {
 constexpr std::size_t kParallelInspectionCount = 8;
 /// One tick without a standby's record is not a finding.
 constexpr Duration kRedundancyTimeout = 2s;
+constexpr std::chrono::days kMinCertificateLifetime{30};
 
 }  // namespace
 
@@ -37,6 +39,36 @@ RigObservation observe_rig(const ClusterConfig& config) {
   observation.status = client.wait_until(is_complete, kRedundancyTimeout);
   if (!observation.status) observation.status = client.fetch_status();
   return observation;
+}
+
+std::vector<PreflightFinding> check_tls(const ClusterConfig& config,
+                                        const RigObservation& observation) {
+  if (!config.tls) return {};
+  const ClusterClient client(config);
+  std::vector<PreflightFinding> findings;
+  for (const NodeConfig& endpoint : list_endpoints(config)) {
+    if (endpoint.http_port == 0 || !observation.inspections.at(endpoint.id.value)) continue;
+    if (const auto result = check_tls_files(config, endpoint.id); !result) {
+      findings.push_back({PreflightCheck::kTls, endpoint.name, result.error().message,
+                          "Give every voter, the sink and every spare a key and a certificate that "
+                          "names its address."});
+      continue;
+    }
+    if (!check_tls_files(config, endpoint.id, kMinCertificateLifetime)) {
+      findings.push_back(
+          {PreflightCheck::kTls, endpoint.name,
+           fmt::format("tls.certificate expires within {} days", kMinCertificateLifetime.count()),
+           "Renew it, then restart the voters and the sink.", Severity::kWarning});
+    }
+    // A running node serves the files that it read at its start.
+    const auto node = find_assigned_node(config, config.hosts, endpoint.id);
+    if (!node || config.rig.get_role(*node) == Role::kPlayer) continue;
+    if (const auto status = client.fetch_status(*node); !status) {
+      findings.push_back({PreflightCheck::kTls, endpoint.name, status.error().message,
+                          "Restart it, so that it serves its current certificate."});
+    }
+  }
+  return findings;
 }
 
 std::vector<PreflightFinding> run_drill(const ClusterConfig& config,

@@ -13,6 +13,7 @@ enum class PreflightCheck : std::uint8_t {
   kHosts,
   kVersions,
   kSecrets,
+  kTls,
   kScheduling,
   kClocks,
   kLinks,
@@ -24,9 +25,9 @@ enum class PreflightCheck : std::uint8_t {
 };
 
 /// Indexed by PreflightCheck.
-inline constexpr std::array<std::string_view, 11> kPreflightCheckNames{
-    "hosts",     "versions",   "secrets", "scheduling", "clocks", "links",
-    "sync_time", "disk_space", "media",   "redundancy", "drill"};
+inline constexpr std::array<std::string_view, 12> kPreflightCheckNames{
+    "hosts", "versions",  "secrets",    "tls",   "scheduling", "clocks",
+    "links", "sync_time", "disk_space", "media", "redundancy", "drill"};
 
 enum class Severity : std::uint8_t { kWarning, kFailure };
 
@@ -48,6 +49,10 @@ struct RigObservation {
 /// `config.hosts` must be current.
 [[nodiscard]] RigObservation observe_rig(const ClusterConfig& config);
 [[nodiscard]] std::vector<PreflightFinding> judge_rig(const ClusterConfig& config,
+                                                      const RigObservation& observation);
+
+/// Checks the voters, the sink and the spares that answered in `observation`.
+[[nodiscard]] std::vector<PreflightFinding> check_tls(const ClusterConfig& config,
                                                       const RigObservation& observation);
 
 /// Puts the standby of each in-service surface on air, and then the original player again.

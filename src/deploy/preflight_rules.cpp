@@ -165,8 +165,11 @@ void judge_status(const Rig& rig, const NodeStatus& status,
                   std::vector<PreflightFinding>& findings) {
   for (const PlayerMedia& media : status.players) judge_verification(rig, media, findings);
   for (const Alarm& alarm : list_alarms(status, status.node, rig)) {
-    findings.push_back({kRedundancy, "cluster", fmt::format("has the alarm {}", alarm.code),
-                        alarm.message, status.redundant ? Severity::kWarning : Severity::kFailure});
+    const bool lacks_asset = alarm.code == "show_asset_missing";
+    findings.push_back(
+        {lacks_asset ? kMedia : kRedundancy, "cluster", fmt::format("has the alarm {}", alarm.code),
+         alarm.message,
+         status.redundant && !lacks_asset ? Severity::kWarning : Severity::kFailure});
   }
   for (const SurfaceId surface : status.out_of_service.to_vector()) {
     const std::string& name = rig.surfaces.at(surface.value).name;

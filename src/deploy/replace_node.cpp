@@ -91,6 +91,12 @@ Result<> check_replaceable(const Rig& rig, const ClusterStatus& status, NodeId n
 
 Result<> replace_node(ClusterConfig config, NodeId node, NodeId endpoint,
                       const ProgressHandler& report_progress) {
+  if (config.tls && config.rig.get_role(node) != Role::kPlayer) {
+    if (const auto result = check_tls_files(config, endpoint); !result) {
+      return make_error("{} cannot serve HTTPS: {}", get_endpoint(config, endpoint).name,
+                        result.error().message);
+    }
+  }
   if (find_assigned_node(config, config.hosts, endpoint) != node) {
     const auto hosts = assign_node(config, node, endpoint);
     if (!hosts) return tl::unexpected(hosts.error());

@@ -28,11 +28,17 @@ Result<> ensure_redundancy(const ClusterClient& client, const Rig& rig, NodeId n
 
 Result<> restart_endpoint(const ClusterConfig& config, const ClusterClient& client,
                           NodeId endpoint) {
+  const MaintenanceClient maintenance(config, endpoint);
+  if (const auto state = maintenance.get_state(); !state) {
+    return make_error(
+        "it is not running or not reachable ({0}); start it on its host with `systemctl start "
+        "cuelock@{1}` or `cuelock node DIR {1}`",
+        state.error().message, get_endpoint(config, endpoint).name);
+  }
   const auto node = find_assigned_node(config, config.hosts, endpoint);
   if (node) {
     if (auto result = ensure_redundancy(client, config.rig, *node); !result) return result;
   }
-  const MaintenanceClient maintenance(config, endpoint);
   const auto previous = maintenance.restart_process();
   if (!previous) return tl::unexpected(previous.error());
   const auto has_restarted = [&] {

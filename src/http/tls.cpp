@@ -16,6 +16,7 @@ namespace {
 void check_file(int result, std::string_view key, const std::filesystem::path& path) {
   if (result == 1) return;
   const auto error = ERR_get_error();
+  ERR_clear_error();
   const char* reason = ERR_reason_error_string(error);
   throw std::runtime_error(fmt::format(
       "cannot use tls.{} {}: {}", key, path.string(),

@@ -7,6 +7,8 @@
 #include "base/hash.h"
 #include "config/media_versions.h"
 #include "config/secrets.h"
+#include "http/certificate_chain.h"
+#include "http/tls.h"
 #include "maintenance/link_measurement.h"
 #include "model/disk.h"
 #include "runtime/scheduling.h"
@@ -101,6 +103,15 @@ HostInspection inspect_host(const LocalEndpoint& endpoint, const HostTable& host
     inspection.media_versions = list_complete_versions(endpoint);
   }
   return inspection;
+}
+
+TlsInspection inspect_tls(const ClusterConfig& config) {
+  if (!config.tls) return {.error = "it started without [tls] in its cluster.toml"};
+  try {
+    return {.certificate_chain = encode_certificate_chain(*make_tls_context(*config.tls))};
+  } catch (const std::runtime_error& error) {
+    return {.error = error.what()};
+  }
 }
 
 }  // namespace cuelock

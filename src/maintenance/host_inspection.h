@@ -12,5 +12,6 @@ namespace cuelock {
 /// Measures this host for `cuelock preflight`. It blocks, and leaves the calling thread at normal
 /// priority. Throws std::system_error.
 [[nodiscard]] HostInspection inspect_host(const LocalEndpoint& endpoint, const HostTable& hosts);
+[[nodiscard]] TlsInspection inspect_tls(const ClusterConfig& config);
 
 }  // namespace cuelock

@@ -64,6 +64,10 @@ Result<HostInspection> MaintenanceClient::inspect_host() const {
   return request_message<HostInspection>(MaintenanceVerb::kInspect);
 }
 
+Result<TlsInspection> MaintenanceClient::inspect_tls() const {
+  return request_message<TlsInspection>(MaintenanceVerb::kInspectTls);
+}
+
 Result<EndpointState> MaintenanceClient::propose_assignment(
     const HostAssignment& assignment) const {
   return request_message<EndpointState>(MaintenanceVerb::kAssign, assignment);

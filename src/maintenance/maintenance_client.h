@@ -21,6 +21,7 @@ class MaintenanceClient {
 
   [[nodiscard]] Result<EndpointState> get_state() const;
   [[nodiscard]] Result<HostInspection> inspect_host() const;
+  [[nodiscard]] Result<TlsInspection> inspect_tls() const;
   /// These return the state from before the request.
   [[nodiscard]] Result<EndpointState> propose_assignment(const HostAssignment& assignment) const;
   [[nodiscard]] Result<EndpointState> restart_process() const;

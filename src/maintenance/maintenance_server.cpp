@@ -32,6 +32,8 @@ void MaintenanceServer::serve_connection(Connection connection, const StopSignal
   stream.set_timeout(kBulkTransferTimeout);
   if (request->verb == MaintenanceVerb::kInspect) {
     send_inspection(stream);
+  } else if (request->verb == MaintenanceVerb::kInspectTls) {
+    stream.send_message(encode_maintenance_message(inspect_tls(endpoint_.config)));
   } else if (request->verb == MaintenanceVerb::kCollect) {
     send_node_logs(stream, stop);
   } else {

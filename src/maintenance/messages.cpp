@@ -10,7 +10,7 @@
 namespace cuelock {
 
 // NOLINTBEGIN(readability-identifier-naming): the macros declare Boost's names.
-BOOST_DESCRIBE_ENUM(MaintenanceVerb, kGetState, kInspect, kAssign, kRestart, kCollect)
+BOOST_DESCRIBE_ENUM(MaintenanceVerb, kGetState, kInspect, kAssign, kRestart, kCollect, kInspectTls)
 BOOST_DESCRIBE_STRUCT(NodeId, (), (value))
 BOOST_DESCRIBE_STRUCT(Incarnation, (), (value))
 BOOST_DESCRIBE_STRUCT(HostAssignment, (), (node, generation, spare))
@@ -21,6 +21,7 @@ BOOST_DESCRIBE_STRUCT(HostInspection, (),
                       (program_version, settings_hash, has_real_time_priority, socket_buffer_bytes,
                        clock_error_us, links, disk_error, median_sync_us, free_disk_bytes,
                        media_versions, exposed_secrets))
+BOOST_DESCRIBE_STRUCT(TlsInspection, (), (error, certificate_chain))
 // NOLINTEND(readability-identifier-naming)
 
 template <typename Value>
@@ -40,10 +41,12 @@ Result<Value> decode_maintenance_message(std::string_view text) {
 template std::string encode_maintenance_message(const MaintenanceRequest&);
 template std::string encode_maintenance_message(const EndpointState&);
 template std::string encode_maintenance_message(const HostInspection&);
+template std::string encode_maintenance_message(const TlsInspection&);
 template std::string encode_maintenance_message(const HostAssignment&);
 template Result<MaintenanceRequest> decode_maintenance_message(std::string_view);
 template Result<EndpointState> decode_maintenance_message(std::string_view);
 template Result<HostInspection> decode_maintenance_message(std::string_view);
+template Result<TlsInspection> decode_maintenance_message(std::string_view);
 template Result<HostAssignment> decode_maintenance_message(std::string_view);
 
 }  // namespace cuelock

@@ -21,7 +21,8 @@ enum class MaintenanceVerb : std::uint8_t {
   kInspect,  ///< The reply is a HostInspection.
   kAssign,   ///< Only the leader acts on it. The result appears in later states.
   kRestart,
-  kCollect,  ///< See log_transfer.h.
+  kCollect,     ///< See log_transfer.h.
+  kInspectTls,  ///< The reply is a TlsInspection.
 };
 
 struct MaintenanceRequest {
@@ -62,7 +63,14 @@ struct HostInspection {
   std::vector<std::string> exposed_secrets;
 };
 
-/// JSON, for MaintenanceRequest, EndpointState, HostInspection and HostAssignment.
+/// What a voter or a sink that started on this endpoint now would serve.
+struct TlsInspection {
+  /// Empty if it could use its certificate and key.
+  std::string error;
+  std::string certificate_chain;  ///< PEM
+};
+
+/// JSON, for the request, the replies and HostAssignment.
 template <typename Value>
 [[nodiscard]] std::string encode_maintenance_message(const Value& value);
 template <typename Value>

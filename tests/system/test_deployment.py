@@ -15,21 +15,25 @@ import pytest
 
 from harness.cluster import REPOSITORY
 from harness.machines import Machine, create_bridge
+from harness.manual import list_blocks
 from harness.recording import write_stalls
 from harness.stall_probe import StallProbe
 from harness.waiting import wait_until
 
-MANUAL = (REPOSITORY / "docs/deployment.md").read_text()
 OPERATOR_ADDRESS = "192.0.2.2"
 BURST_CUE_COUNT = 50
 BURST_INTERVAL_S = 0.1
+CREATE_CLIPS_SCRIPT = """mkdir /var/tmp/clips
+seq 10000 > /var/tmp/clips/Logo.mov
+printf 'file,frames,fps\\nLogo.mov,60,60\\n' > /var/tmp/clips/assets.csv
+"""
+OWN_SHOW = """version = 1
+[[lists]]
+name = "main"
+cues = [{ number = 1, actions = [{ type = "play", surfaces = "all", layer = 0, asset = "Logo" }] }]
+"""
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="installing the package needs root")
-
-
-def list_blocks(heading, language="sh"):
-    section = re.search(rf"^#+ {heading}\n(.*?)(^#|\Z)", MANUAL, re.M | re.S)[1]
-    return re.findall(rf"```{language}\n(.*?)```", section, re.S)
 
 
 @pytest.fixture(scope="session")
@@ -106,6 +110,14 @@ def install_rig(machines):
     install_host("router")
 
 
+def load_own_show(machines):
+    host_block, operator_block = list_blocks("Load your media and show")
+    for name in machines.keys() - {"router"}:
+        machines[name].run_script(CREATE_CLIPS_SCRIPT + ("" if name == "operator" else host_block))
+    (machines["operator"].home_directory / "tour.toml").write_text(OWN_SHOW)
+    machines["operator"].run_script(operator_block + "cuelock go")
+
+
 def wait_until_idle(machine, node):
     wait_until(
         lambda: "is idle" in machine.run_script(f"cat /var/log/{node}.log"), f"an idle {node}"
@@ -165,6 +177,7 @@ def test_rig_is_installed_and_repaired_under_load(machines):
     print(run_command(verify_block))
     cues = map(json.loads, run_command("cuelock export cues tonight").splitlines())
     assert expected_frames.items() <= {(cue["request_id"], cue["assigned_frame"]) for cue in cues}
+    load_own_show(machines)
     run_command(*list_blocks("Change the rig"))
     run_command("cuelock status --wait redundant --cluster hosts-2/operator")
 
