@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "cli/commands.h"
 #include "deploy/preflight.h"
 #include "maintenance/maintenance_client.h"
@@ -44,12 +46,16 @@ void print_checks_text(const std::vector<Findings>& checks, bool passed) {
   for (std::size_t index = 0; index < checks.size(); ++index) {
     const Findings& findings = checks[index];
     fmt::print("{:11} {}\n", kPreflightCheckNames.at(index), get_verdict(findings));
-    std::map<std::string, std::string> problems_by_fix;
+    std::map<std::string, std::map<std::string, std::vector<std::string>>> subjects_by_fix;
     for (const auto& finding : findings) {
-      problems_by_fix[finding.fix] += fmt::format("  {}: {}\n", finding.subject, finding.problem);
+      subjects_by_fix[finding.fix][finding.problem].push_back(finding.subject);
     }
-    for (const auto& [fix, problems] : problems_by_fix)
-      fmt::print("{}    Fix: {}\n", problems, fix);
+    for (const auto& [fix, subjects_by_problem] : subjects_by_fix) {
+      for (const auto& [problem, subjects] : subjects_by_problem) {
+        fmt::print("  {}: {}\n", fmt::join(subjects, ", "), problem);
+      }
+      fmt::print("    Fix: {}\n", fix);
+    }
   }
   fmt::print("Preflight {}.\n", passed ? "passed" : "FAILED");
 }
@@ -62,6 +68,7 @@ Result<ExitStatus> run_preflight(const PreflightArguments& arguments) {
   for (const PreflightFinding& finding : judge_rig(*config, observation)) {
     checks.at(static_cast<std::size_t>(finding.check)).push_back(finding);
   }
+  checks.at(static_cast<std::size_t>(PreflightCheck::kTls)) = check_tls(*config, observation);
   if (arguments.drill && observation.status && observation.status->presenting) {
     checks.push_back(run_drill(*config, observation.status->out_of_service));
   }
