@@ -1,13 +1,12 @@
 #include "http/http_server.h"
 
-#include <sys/resource.h>
-
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 
 #include "http/client_connection.h"
 #include "http/event_broadcaster.h"
 #include "system/clock.h"
+#include "system/descriptor_limit.h"
 #include "system/system_call.h"
 #include "system/tcp_endpoint.h"
 
@@ -25,11 +24,8 @@ constexpr Duration kAcceptRetryInterval = 5ms;
 
 /// Raises the descriptor limit, and returns how many connections it permits per access level.
 std::size_t raise_connection_limit() {
-  rlimit limit{};
-  check_system_call(::getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
-  limit.rlim_cur = limit.rlim_max;
-  check_system_call(::setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
-  const auto descriptor_count = std::max<std::size_t>(limit.rlim_max, 2 * kReservedDescriptorCount);
+  const auto descriptor_count =
+      std::max<std::size_t>(raise_descriptor_limit(), 2 * kReservedDescriptorCount);
   return (descriptor_count - kReservedDescriptorCount) / kAccessLevelCount;
 }
 

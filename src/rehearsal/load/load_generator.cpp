@@ -1,12 +1,10 @@
 #include "rehearsal/load/load_generator.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 
 #include "rehearsal/load/console.h"
 #include "system/clock.h"
-#include "system/system_call.h"
+#include "system/descriptor_limit.h"
 
 namespace cuelock {
 namespace {
@@ -15,17 +13,10 @@ namespace {
 constexpr Duration kStartDelay = 20ms;
 constexpr Duration kStartDelayPerSubmission = 500ns;
 
-/// A burst needs one connection per request, and the default soft limit is 1,024 descriptors.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  check_system_call(::getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
-  limit.rlim_cur = limit.rlim_max;
-  check_system_call(::setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
-}
-
 }  // namespace
 
 LoadGenerator::LoadGenerator(const ClusterConfig& config, std::size_t console_count) {
+  // A burst needs one connection per request, and the default soft limit is 1,024 descriptors.
   raise_descriptor_limit();
   for (std::size_t index = 0; index < console_count; ++index) {
     consoles_.push_back(std::make_unique<Console>(config, index));
