@@ -164,8 +164,8 @@ void judge_verification(const Rig& rig, const PlayerMedia& media,
 void judge_status(const Rig& rig, const NodeStatus& status,
                   std::vector<PreflightFinding>& findings) {
   for (const PlayerMedia& media : status.players) judge_verification(rig, media, findings);
-  for (const Alarm& alarm : list_alarms(status, status.node, rig)) {
-    const bool lacks_asset = alarm.code == "show_asset_missing";
+  for (const Alarm& alarm : status.read_alarms()) {
+    const bool lacks_asset = alarm.code == kShowAssetMissingCode;
     findings.push_back(
         {lacks_asset ? kMedia : kRedundancy, "cluster", fmt::format("has the alarm {}", alarm.code),
          alarm.message,

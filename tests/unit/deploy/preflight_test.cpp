@@ -33,9 +33,16 @@ class Preflight : public testing::Test {
                                        .media_versions = {format_media_version({})}});
   }
 
+  [[nodiscard]] std::vector<PreflightFinding> judge_observations(
+      const boost::json::array& alarms = {}) const {
+    return judge_rig(
+        config_,
+        {NodeStatus{status_, NodeId(), boost::json::object{{"alarms", alarms}}}, inspections_});
+  }
+
   [[nodiscard]] std::vector<PreflightCheck> list_findings() const {
     std::vector<PreflightCheck> checks;
-    for (const auto& finding : judge_rig(config_, {NodeStatus{status_}, inspections_})) {
+    for (const auto& finding : judge_observations()) {
       EXPECT_NE(finding.fix, "");
       checks.push_back(finding.check);
     }
@@ -85,6 +92,14 @@ TEST_F(Preflight, JudgesVerificationAndRedundancy) {
   status_.players = {{kOnAir, {.phase = MediaPhase::kVerifying}}};
   status_.redundant = false;
   EXPECT_THAT(list_findings(), testing::ElementsAre(kMedia, kRedundancy));
+}
+
+TEST_F(Preflight, MissingAssetOfTheShowFailsARedundantRig) {
+  const boost::json::object alarm{{"code", "show_asset_missing"}, {"message", "Activate it."}};
+  const auto findings = judge_observations(boost::json::array(1, alarm));
+  ASSERT_EQ(findings.size(), 1);
+  EXPECT_EQ(findings[0].check, kMedia);
+  EXPECT_EQ(findings[0].severity, Severity::kFailure);
 }
 
 TEST_F(Preflight, NodeOnWhichTheShowDependsIsNotReplaceable) {
