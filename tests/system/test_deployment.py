@@ -111,11 +111,20 @@ def install_rig(machines):
 
 
 def load_own_show(machines):
-    host_block, operator_block = list_blocks("Load your media and show")
-    for name in machines.keys() - {"router"}:
-        machines[name].run_script(CREATE_CLIPS_SCRIPT + ("" if name == "operator" else host_block))
-    (machines["operator"].home_directory / "tour.toml").write_text(OWN_SHOW)
-    machines["operator"].run_script(operator_block + "cuelock go")
+    player_block, stage_block, voter_block, load_block = list_blocks("Load your media and show")
+    operator = machines["operator"]
+    operator.run_script(CREATE_CLIPS_SCRIPT + stage_block)
+    for name, machine in machines.items():
+        if name.startswith("control"):
+            shutil.copytree(
+                operator.home_directory / "hosts/operator/versions",
+                machine.home_directory / "versions",
+            )
+            machine.run_script(voter_block)
+        elif name.startswith(("media", "spare")):
+            machine.run_script(CREATE_CLIPS_SCRIPT + player_block)
+    (operator.home_directory / "tour.toml").write_text(OWN_SHOW)
+    operator.run_script(load_block + "cuelock go", CUELOCK_CLUSTER="hosts/operator")
 
 
 def wait_until_idle(machine, node):
