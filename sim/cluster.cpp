@@ -44,7 +44,10 @@ void Cluster::advance_time(Duration duration) {
 
 void Cluster::poll_host(Host& host) {
   const bool addresses_old_sink = !host.has_route_to(get_host(rig_.get_sink()));
-  const auto& [ticks, events, messages, replies] = host.poll_process();
+  const auto& [deliveries, ticks, events, messages, replies] = host.poll_process();
+  for (const auto& delivered : deliveries) {
+    for (auto* observer : observers_) observer->observe_delivery(host.get_id(), delivered);
+  }
   if (rig_.get_role(host.get_id()) == Role::kVoter) polled_voter_ = &host;
   // The displays are connected to the new sink, so an old one affects only the network.
   const bool is_old_sink = host.get_id() == rig_.get_sink() && &host != &get_host(host.get_id());

@@ -184,10 +184,11 @@ void Host::deliver_inputs() {
   while (!sockets[0].empty() || !sockets[1].empty()) {
     for (auto& socket : sockets) {
       const auto batch = socket.first(std::min(socket.size(), kReceiveBatchSize));
-      for (const auto& [arrival, sender, incarnation, message, delivery] : batch) {
+      for (auto& [arrival, sender, incarnation, message, delivery] : batch) {
         if (context.hosts.is_replaced(sender, incarnation)) continue;
         node->receive_message({sender, incarnation, clock_.to_local_time(arrival), delivery},
                               *message);
+        output_.deliveries.push_back({sender, incarnation, std::move(message)});
       }
       socket = socket.subspan(batch.size());
     }
@@ -207,6 +208,7 @@ void Host::discard_arrived_messages() {
 
 const PollOutput& Host::poll_process() {
   auto& [context, node, voter, sink, inputs] = *process_;
+  output_.deliveries.clear();
   output_.ticks.clear();
   output_.events.clear();
   output_.messages.clear();

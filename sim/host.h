@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/node.h"
+#include "sim/observer.h"
 #include "sim/simulated_disk.h"
 #include "sim/simulated_media.h"
 
@@ -29,6 +30,7 @@ struct HostClock {
 
 /// The effects of one poll.
 struct PollOutput {
+  std::vector<DeliveredMessage> deliveries;
   std::vector<ClosedTick> ticks;
   std::vector<std::string_view> events;
   std::vector<OutgoingMessage> messages;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <memory>
 #include <optional>
 #include <stdexcept>
 #include <string_view>
@@ -31,6 +32,13 @@ struct SinkAttempt {
   bool addressed_old_sink = false;
 };
 
+/// A message, or a duplicate of one, as its receiver gets it.
+struct DeliveredMessage {
+  NodeId sender;
+  Incarnation sender_incarnation;
+  std::shared_ptr<const Message> message;
+};
+
 /// A frame of rolling timecode, at its true start.
 struct TimecodeFrame {
   std::string source;
@@ -54,6 +62,8 @@ class Observer {
   virtual void observe_event(NodeId /*node*/, std::string_view /*name*/) {}
   virtual void observe_message(NodeId /*sender*/, NodeId /*destination*/,
                                const Message& /*message*/, std::optional<GlobalTime> /*arrival*/) {}
+  /// Precedes the effects of the poll that consumed the message.
+  virtual void observe_delivery(NodeId /*receiver*/, const DeliveredMessage& /*delivered*/) {}
   virtual void observe_request(const Attempt& /*attempt*/) {}
   virtual void observe_reply(const Attempt& /*attempt*/) {}
   /// Called at the submission, and again with the reply.

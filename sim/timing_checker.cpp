@@ -135,7 +135,7 @@ void TimingChecker::observe_sink_start(bool has_marker) {
 }
 
 void TimingChecker::observe_message(NodeId sender, NodeId destination, const Message& message,
-                                    std::optional<GlobalTime> arrival) {
+                                    std::optional<GlobalTime> /*arrival*/) {
   if (const auto* fetch = std::get_if<FetchRequest>(&message);
       fetch != nullptr && sink_lacks_prefix_ && destination == rig_.get_sink() &&
       rig_.get_role(sender) == Role::kPlayer && fetch->positions.front() < restored_release_ &&
@@ -146,8 +146,6 @@ void TimingChecker::observe_message(NodeId sender, NodeId destination, const Mes
       update != nullptr && rig_.get_role(sender) == Role::kPlayer) {
     served_positions_[sender] = {update->target, cluster_.get_time()};
   }
-  if (const auto* reply = std::get_if<AppendReply>(&message))
-    append_replies_[sender] = {*reply, arrival.value_or(kNever)};
   const auto* request = std::get_if<AppendRequest>(&message);
   if (request == nullptr || request->term < leader_term_) return;
   if (std::exchange(leader_term_, request->term) != request->term) append_times_.clear();
@@ -163,16 +161,26 @@ void TimingChecker::observe_message(NodeId sender, NodeId destination, const Mes
   }
 }
 
+void TimingChecker::observe_delivery(NodeId receiver, const DeliveredMessage& delivered) {
+  const auto* reply = std::get_if<AppendReply>(delivered.message.get());
+  if (reply == nullptr) return;
+  auto& [incarnation, position] = reported_syncs_[{receiver, delivered.sender}];
+  // Incarnations are unordered, so a delayed reply of an ended process looks like a restart.
+  if (std::exchange(incarnation, delivered.sender_incarnation) != delivered.sender_incarnation)
+    position = {};
+  if (reply->standing == Standing::kAdmitted)
+    position = std::max(position, LogPosition{reply->term, reply->durable_index});
+}
+
 void TimingChecker::check_commit_index(NodeId leader, const AppendRequest& request) const {
   const LogPosition next{request.term, request.commit_index + 1};
   const auto synced_count = std::ranges::count_if(cluster_.get_voters(), [&](NodeId voter) {
     if (!cluster_.get_host(voter).get_disk().get_synced_log().log.contains(next)) return false;
     if (voter == leader) return true;
-    const auto entry = append_replies_.find(voter);
-    if (entry == append_replies_.end()) return false;
-    const auto& [reply, arrival] = entry->second;
-    return reply.term == next.term && reply.durable_index >= next.index &&
-           reply.standing == Standing::kAdmitted && arrival <= cluster_.get_time();
+    const auto entry = reported_syncs_.find({leader, voter});
+    if (entry == reported_syncs_.end()) return false;
+    const auto& [incarnation, position] = entry->second;
+    return position.term == next.term && position.index >= next.index;
   });
   if (2 * synced_count > std::ssize(cluster_.get_voters()) && request.healthy_voters.all() &&
       get_voter_recovery_time() <= cluster_.get_time()) {

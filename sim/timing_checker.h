@@ -23,6 +23,7 @@ class TimingChecker final : public Observer {
   void observe_sink_start(bool has_marker) override;
   void observe_message(NodeId sender, NodeId destination, const Message& message,
                        std::optional<GlobalTime> arrival) override;
+  void observe_delivery(NodeId receiver, const DeliveredMessage& delivered) override;
   void observe_event(NodeId node, std::string_view name) override;
   void observe_request(const Attempt& attempt) override;
   void observe_reply(const Attempt& attempt) override;
@@ -67,8 +68,8 @@ class TimingChecker final : public Observer {
   Term leader_term_;
   /// When the leader of `leader_term_` first sent each uncommitted slice, by its last index.
   std::map<LogIndex, GlobalTime> append_times_;
-  /// The last one of each follower, and its arrival.
-  std::map<NodeId, std::pair<AppendReply, GlobalTime>> append_replies_;
+  /// By receiver and follower: the process that replied last, and its highest synced position.
+  std::map<std::pair<NodeId, NodeId>, std::pair<Incarnation, LogPosition>> reported_syncs_;
   /// By request_id.
   std::unordered_map<std::string, AttemptId> first_attempts_;
 };

@@ -203,6 +203,10 @@ std::string format_operation(const ResolvedOperation& operation) {
   return text;
 }
 
+std::string describe_message(const Message& message) {
+  return std::visit([](const auto& content) { return format_message(content); }, message);
+}
+
 }  // namespace
 
 std::string format_seconds(Duration duration) {
@@ -223,10 +227,19 @@ void Tracer::observe_event(NodeId node, std::string_view name) {
 
 void Tracer::observe_message(NodeId sender, NodeId destination, const Message& message,
                              std::optional<GlobalTime> arrival) {
-  write_line(
-      fmt::format("message {} > {} {} arrival={}", get_name(sender), get_name(destination),
-                  std::visit([](const auto& content) { return format_message(content); }, message),
-                  arrival ? format_seconds(arrival->time_since_epoch()) : "lost"));
+  write_line(fmt::format("message {} > {} {} arrival={}", get_name(sender), get_name(destination),
+                         describe_message(message),
+                         arrival ? format_seconds(arrival->time_since_epoch()) : "lost"));
+}
+
+void Tracer::observe_delivery(NodeId receiver, const DeliveredMessage& delivered) {
+  if (std::ranges::any_of(cluster_.list_hosts(delivered.sender), [&](const Host* host) {
+        return host->is_running() && host->get_incarnation() == delivered.sender_incarnation;
+      })) {
+    return;
+  }
+  write_line(fmt::format("stale_delivery {} > {} {}", get_name(delivered.sender),
+                         get_name(receiver), describe_message(*delivered.message)));
 }
 
 void Tracer::observe_request(const Attempt& attempt) {

@@ -17,6 +17,7 @@ class Tracer final : public Observer {
   void observe_event(NodeId node, std::string_view name) override;
   void observe_message(NodeId sender, NodeId destination, const Message& message,
                        std::optional<GlobalTime> arrival) override;
+  void observe_delivery(NodeId receiver, const DeliveredMessage& delivered) override;
   void observe_request(const Attempt& attempt) override;
   void observe_reply(const Attempt& attempt) override;
   void observe_sink_attempt(const SinkAttempt& attempt) override;

@@ -56,6 +56,31 @@ TEST_F(VoterRecoveryTest, ElectionSucceedsWhenEverySyncTakes100Ms) {
   EXPECT_THAT(send_request(make_cue()), is_deferred());
 }
 
+TEST_F(VoterRecoveryTest, DelayedRepliesOfAnEndedProcessDelayNoCue) {
+  start_cluster(make_rig(3, 1));
+  const auto voter = list_followers().front();
+  const auto ended_incarnation = cluster_->get_host(voter).get_incarnation();
+  const auto old_reply = std::make_shared<const Message>(
+      AppendReply{.term = get_status(voter).term, .standing = Standing::kAdmitted});
+  kill_nodes({voter});
+  start_nodes({voter});
+  advance_time(2 * kRecoveryTimeout);
+
+  std::vector<const Attempt*> attempts;
+  for (int step = 0; step < 2000; ++step) {
+    if (step % 10 == 0) attempts.push_back(&cluster_->submit_request(get_leader(), make_cue()));
+    cluster_->get_host(get_leader())
+        .enqueue_message(cluster_->get_time(), voter, ended_incarnation, old_reply,
+                         Delivery::kUrgent);
+    advance_time(100us);
+  }
+  for (const auto* attempt : attempts) EXPECT_THAT(wait_for_reply(*attempt), is_on_time());
+
+  // The running process counts again.
+  kill_nodes({list_followers().back()});
+  EXPECT_THAT(send_request(make_cue()), is_on_time());
+}
+
 TEST_F(VoterRecoveryTest, EmptyVoterIsReadmittedAndThenCounts) {
   start_cluster(make_rig(3, 1));
   acknowledge_cue();
