@@ -12,7 +12,6 @@ namespace {
 constexpr Duration kRestartWarmUpTimeout = 50ms;
 constexpr Duration kColdWarmUpTimeout = 2s;
 
-constexpr Duration kMaxVoterClockError = 50ms;
 constexpr Duration kStatusInterval = 100ms;
 /// When lost releases and records are repaired, as percentages of the render window before the
 /// deadline. Players that share a host render in its first half.
@@ -99,29 +98,12 @@ void Sink::handle_command(const Origin& origin, const SinkCommand& command) {
   context_.send_message(origin.node, reply);
 }
 
-void Sink::change_mute(bool muted, std::optional<ShowTime> issued_at) {
-  // The time of a voter that is still in an earlier era says nothing about the order.
-  if (!issued_at || *issued_at < clock_.get_bound().era)
-    issued_at = clock_.is_running() ? clock_.to_show_time(context_.now) : mute_time_;
-  if (*issued_at + kMaxVoterClockError < mute_time_) {
-    context_.record_event("stale_mute_command_ignored");
-    return;
-  }
-  if (clock_.is_running()) mute_time_ = std::min(*issued_at, clock_.to_show_time(context_.now));
-  mute_commanded_ = true;
-  context_.record_event(muted ? "muted" : "restored");
-  store_.set_mute(muted ? MuteState::kRequested : MuteState::kOff);
-}
-
 bool Sink::execute_command(SinkVerb verb, NodeId player, std::optional<ShowTime> issued_at) {
   bool executed = true;
   if (verb == SinkVerb::kMute || verb == SinkVerb::kRestore) {
-    change_mute(verb == SinkVerb::kMute, issued_at);
+    mute_.execute_command(verb == SinkVerb::kMute, issued_at);
   } else if (verb == SinkVerb::kInheritMute) {
-    if (!started_with_marker_ && !mute_commanded_) {
-      context_.record_event("mute_inherited");
-      store_.set_mute(MuteState::kRequested);
-    }
+    mute_.inherit_mute();
   } else {
     executed = switcher_.execute_command(verb, player);
   }
@@ -157,9 +139,7 @@ void Sink::start_ticks() {
   open_tick_ = get_frame_at(context_.now) + 1;
   // A fence rises by at most 2 per tick, so no earlier incarnation has leased a higher epoch.
   switcher_.reset_fences(Epoch(clock_.is_first_start() ? 0 : 2 * open_tick_.value));
-  if (!clock_.is_first_start() && !clock_.is_inherited() && !mute_commanded_ &&
-      store_.get_mute() == MuteState::kOff)
-    store_.set_mute(MuteState::kAfterRestart);
+  mute_.mute_after_rig_restart();
 }
 
 void Sink::follow_log() {

@@ -6,6 +6,7 @@
 #include "sink/announcer.h"
 #include "sink/confirmation_tracker.h"
 #include "sink/leader_link.h"
+#include "sink/mute_control.h"
 #include "sink/output_stage.h"
 #include "sink/player_table.h"
 #include "sink/sink_store.h"
@@ -33,11 +34,8 @@ class Sink final : public Node {
  private:
   void handle_record(const Origin& origin, const FrameRecord& record);
   void handle_report(const Origin& origin, const PlayerReport& report);
-
   void handle_command(const Origin& origin, const SinkCommand& command);
   void handle_update(const Origin& origin, const FeedUpdate& update);
-
-  void change_mute(bool muted, std::optional<ShowTime> issued_at);
 
   void start_ticks();
   void follow_log();
@@ -61,6 +59,7 @@ class Sink final : public Node {
   TickRecorder& recorder_;
   SinkStore store_;
   ReferenceClock clock_;
+  MuteControl mute_{context_, store_, clock_};
   FeedFollower feed_;
   const Log& log_;
   ConfirmationTracker confirmations_;
@@ -73,8 +72,6 @@ class Sink final : public Node {
   OutputStage outputs_{context_.rig};
   /// The last command of each voter process, so that a delayed copy is not executed again.
   std::map<Incarnation, SinkCommandReply> command_replies_;
-  bool started_with_marker_ = store_.get_marked_tick().has_value();
-  ShowTime mute_time_;
   std::optional<Duration> release_margin_;
   std::vector<SurfaceStatus> reported_statuses_;
 
@@ -85,7 +82,6 @@ class Sink final : public Node {
 
   std::size_t repair_count_ = 0;
   bool presenting_ = false;
-  bool mute_commanded_ = false;
   LocalTime warm_up_start_ = kDistantFuture;
 
   LocalTime next_media_report_time_ = kDistantPast;

@@ -34,11 +34,14 @@ void SinkCommander::receive_reply(Incarnation sink, const SinkCommandReply& repl
                                 : Reply{ReplyStatus::kRefused, RefusalReason::kNoStandby});
 }
 
-void SinkCommander::observe_sink(Incarnation sink, MuteState mute) {
+void SinkCommander::observe_sink(Incarnation sink, const SinkStatus& status) {
+  const bool restarted = std::exchange(sink_incarnation_, sink) != sink;
+  const bool was_muted = std::exchange(sink_muted_, status.mute != MuteState::kOff);
+  if (restarted && was_muted && !sink_muted_ && !status.presenting)
+    submit_command(std::nullopt, SinkVerb::kInheritMute);
   const auto generation = get_host_generation(sink);
   sink_generation_ = std::max(sink_generation_, generation);
-  if (mute == MuteState::kOff && generation == muted_generation_)
-    mute_repeat_deadline_ = kDistantPast;
+  if (!sink_muted_ && generation == muted_generation_) mute_repeat_deadline_ = kDistantPast;
 }
 
 void SinkCommander::watch_panic(AttemptId attempt, LocalTime arrival) {

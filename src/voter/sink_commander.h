@@ -19,7 +19,7 @@ class SinkCommander {
   void submit_command(std::optional<AttemptId> attempt, SinkVerb verb, NodeId player = {});
   void receive_reply(Incarnation sink, const SinkCommandReply& reply);
   /// Called with each status. Afterwards, replies from the hosts before `sink`'s are ignored.
-  void observe_sink(Incarnation sink, MuteState mute);
+  void observe_sink(Incarnation sink, const SinkStatus& status);
   void watch_panic(AttemptId attempt, LocalTime arrival);
   /// Called with the answer to every request.
   void observe_answer(const AttemptReply& answer);
@@ -41,6 +41,8 @@ class SinkCommander {
   std::int64_t command_count_ = 0;
   LocalTime next_send_time_ = kDistantPast;
   std::map<AttemptId, LocalTime> panic_deadlines_;
+  Incarnation sink_incarnation_;
+  bool sink_muted_ = false;
   std::int64_t sink_generation_ = 0;
   /// The host generation of the sink that acknowledged the last mute.
   std::int64_t muted_generation_ = 0;

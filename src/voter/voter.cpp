@@ -90,11 +90,7 @@ void Voter::handle_release_report(const Origin& origin, const ReleaseReport& rep
 
 void Voter::handle_sink_status(Incarnation sink, const SinkStatus& status) {
   if (is_sink_reachable() && status.sent_at < sink_status_.sent_at) return;
-  if (std::exchange(sink_incarnation_, sink) != sink && sink_status_.mute != MuteState::kOff &&
-      status.mute == MuteState::kOff && !status.presenting) {
-    commander_.submit_command(std::nullopt, SinkVerb::kInheritMute);
-  }
-  commander_.observe_sink(sink, status.mute);
+  commander_.observe_sink(sink, status);
   sink_status_ = status;
   sink_status_time_ = context_.now;
   release_ = std::max(release_, status.release);

@@ -98,7 +98,6 @@ class Voter final : public Node {
   LogIndex assigned_index_;
 
   bool ledger_postponed_ = false;
-  Incarnation sink_incarnation_;
   LocalTime sink_status_time_ = kDistantPast;
   LocalTime next_fold_time_ = kDistantPast;
   LocalTime forced_until_ = kDistantPast;
