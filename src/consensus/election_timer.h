@@ -24,7 +24,6 @@ class ElectionTimer {
   [[nodiscard]] LocalTime get_deadline(Standing standing) const;
   /// True while a leader or an election deserves more time, so that pre-votes are refused.
   [[nodiscard]] bool is_leader_expected(bool leader_exited) const;
-  [[nodiscard]] bool has_leader_exited() const { return exit_time_.has_value(); }
   /// When the leader's next heartbeat is overdue.
   [[nodiscard]] LocalTime get_overdue_time() const;
   /// True once an ordinary election has had time to succeed.

@@ -9,11 +9,11 @@ namespace {
 
 constexpr Duration kHealthTimeout = 50ms;
 constexpr Duration kQuorumTimeout = 150ms;
-/// Every later datagram of a train with a gap is rejected too; one rewind answers them all.
+/// Every later datagram of a batch with a gap is rejected too; one rewind answers them all.
 constexpr Duration kMinRewindInterval = 1ms;
 constexpr std::int64_t kMaxInFlightEntryCount = 2048;
 /// A follower empties its socket faster than the leader fills it.
-constexpr int kMaxTrainsPerPoll = 4;
+constexpr int kMaxBatchesPerPoll = 4;
 constexpr std::int64_t kMaxHealthyLag = 2 * kMaxInFlightEntryCount;
 constexpr Duration kSlowSyncDuration = 50ms;
 constexpr int kHandoverSpeedRatio = 4;
@@ -113,10 +113,10 @@ void Leader::send_requests(LogIndex commit_index, const LeaderNotice& notice) {
   for (const auto& [range, voters] : groups) {
     const auto [after, last, readmit_index] = range;
     // A heartbeat attaches at `sent_index`, so a follower that lost a datagram rejects it.
-    auto slices = log.copy_train(after, last);
-    for (int count = 1; count < kMaxTrainsPerPoll && slices.back().get_last_index() < last;
+    auto slices = log.copy_batch(after, last);
+    for (int count = 1; count < kMaxBatchesPerPoll && slices.back().get_last_index() < last;
          ++count) {
-      std::ranges::move(log.copy_train(slices.back().get_last_index(), last),
+      std::ranges::move(log.copy_batch(slices.back().get_last_index(), last),
                         std::back_inserter(slices));
     }
     for (auto& slice : slices) {

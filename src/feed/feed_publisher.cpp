@@ -3,8 +3,8 @@
 namespace cuelock {
 namespace {
 
-/// Lets subscribers empty their socket buffers between the trains of a large batch.
-constexpr Duration kTrainInterval = 100us;
+/// Lets subscribers empty their socket buffers between the batches of a large batch.
+constexpr Duration kBatchInterval = 100us;
 /// With this many, the followers feed every player, and the leader stays free for its next batch.
 constexpr std::size_t kMinVotersWithoutLeader = 4;
 constexpr std::int64_t kMaxUntimedBacklog = 256;
@@ -13,10 +13,10 @@ constexpr std::int64_t kMaxUntimedBacklog = 256;
 
 LogIndex send_entries(NodeContext& context, NodeId destination, const Log& log, LogIndex after,
                       LogPosition target, LogPosition release, bool sends_rest) {
-  auto train = log.copy_train(after, target.index);
-  const auto last_index = train.back().get_last_index();
-  for (auto& slice : train) {
-    const bool continued = &slice != &train.back() || (sends_rest && last_index < target.index);
+  auto batch = log.copy_batch(after, target.index);
+  const auto last_index = batch.back().get_last_index();
+  for (auto& slice : batch) {
+    const bool continued = &slice != &batch.back() || (sends_rest && last_index < target.index);
     context.send_message(destination, FeedUpdate{std::move(slice), target, release, continued});
   }
   return last_index;
@@ -50,7 +50,7 @@ void FeedPublisher::publish_entries(VoterSet healthy_voters, std::optional<NodeI
     if (leader == context_.id)
       sink_position_ = log_.get_position(
           send_entries(context_, context_.rig.get_sink(), log_, after, *target, release, true));
-    if (sink_position_ != target) context_.wake_at(context_.now + kTrainInterval);
+    if (sink_position_ != target) context_.wake_at(context_.now + kBatchInterval);
   }
 
   if (leader && healthy_voters.count() >= kMinVotersWithoutLeader)
@@ -67,7 +67,7 @@ void FeedPublisher::publish_entries(VoterSet healthy_voters, std::optional<NodeI
       send_projection(context_, player, projector, player_position_, release, delivery);
     }
   }
-  if (player_position_ != target) context_.wake_at(context_.now + kTrainInterval);
+  if (player_position_ != target) context_.wake_at(context_.now + kBatchInterval);
 }
 
 std::optional<LogPosition> FeedPublisher::find_target(LogPosition published,

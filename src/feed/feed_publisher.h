@@ -5,7 +5,7 @@
 
 namespace cuelock {
 
-/// Sends one train of the entries in (`after`, `target`], and returns the index of the last. With
+/// Sends one batch of the entries in (`after`, `target`], and returns the index of the last. With
 /// `sends_rest`, the receiver does not fetch the others.
 LogIndex send_entries(NodeContext& context, NodeId destination, const Log& log, LogIndex after,
                       LogPosition target, LogPosition release, bool sends_rest = false);

@@ -7,7 +7,7 @@
 
 namespace cuelock {
 
-/// Answers fetches with one train of the entries that the requester lacks, preceded by a snapshot
+/// Answers fetches with one batch of the entries that the requester lacks, preceded by a snapshot
 /// if it is far behind. Each requester's rate is limited, whichever incarnation asks.
 class FeedServer {
  public:

@@ -43,7 +43,7 @@ void Fetcher::observe_update(NodeId source, const FeedUpdate& update, bool log_c
   if (update.slice.entries.empty()) return;
   const LogPosition end{update.slice.entries.back().term, update.slice.get_last_index()};
   if (log_.contains(end)) matched_ = end;
-  // Only progress triggers the next fetch, so duplicated trains do not multiply.
+  // Only progress triggers the next fetch, so duplicated batches do not multiply.
   if (log_changed) {
     source_ = source;
     attempt_count_ = 0;

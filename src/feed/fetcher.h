@@ -7,7 +7,7 @@
 
 namespace cuelock {
 
-/// Pulls the entries that a log lacks, one train at a time, from whichever node answers.
+/// Pulls the entries that a log lacks, one batch at a time, from whichever node answers.
 class Fetcher {
  public:
   /// A large gap is first requested from the last of `fallback_sources`. They are tried in turn

@@ -23,10 +23,10 @@ LogSlice Log::copy_slice(LogIndex after, LogIndex last) const {
           {entries_.begin() + (after - base_.index), entries_.begin() + (last - base_.index)}};
 }
 
-std::vector<LogSlice> Log::copy_train(LogIndex after, LogIndex last) const {
-  std::vector<LogSlice> train;
+std::vector<LogSlice> Log::copy_batch(LogIndex after, LogIndex last) const {
+  std::vector<LogSlice> batch;
   std::size_t datagram_count = 0;
-  while (train.empty() || (after < last && datagram_count < kMaxTrainLength)) {
+  while (batch.empty() || (after < last && datagram_count < kMaxBatchDatagramCount)) {
     auto end = after;
     std::size_t slice_bytes = 0;
     for (; end < last; ++end) {
@@ -34,11 +34,11 @@ std::vector<LogSlice> Log::copy_train(LogIndex after, LogIndex last) const {
       if (slice_bytes + entry_bytes >= kDatagramPayloadBudget && end > after) break;
       slice_bytes += entry_bytes;
     }
-    train.push_back(copy_slice(after, end));
+    batch.push_back(copy_slice(after, end));
     datagram_count += 1 + (slice_bytes / kDatagramPayloadBudget);
     after = end;
   }
-  return train;
+  return batch;
 }
 
 std::optional<LogIndex> Log::find_conflict(const LogSlice& slice) const {

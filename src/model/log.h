@@ -72,9 +72,9 @@ class Log {
   [[nodiscard]] std::optional<LogPosition> find_last_timed(LogIndex after, LogIndex last) const;
   /// The entries in (`after`, `last`].
   [[nodiscard]] LogSlice copy_slice(LogIndex after, LogIndex last) const;
-  /// A prefix of the entries in (`after`, `last`], as at most kMaxTrainLength slices that each
-  /// fit one datagram or hold one entry. An empty range gives one empty slice.
-  [[nodiscard]] std::vector<LogSlice> copy_train(LogIndex after, LogIndex last) const;
+  /// A prefix of the entries in (`after`, `last`], as at most kMaxBatchDatagramCount slices that
+  /// each fit one datagram or hold one entry. An empty range gives one empty slice.
+  [[nodiscard]] std::vector<LogSlice> copy_batch(LogIndex after, LogIndex last) const;
 
   /// The first index at which this log and `slice` have entries of different terms.
   [[nodiscard]] std::optional<LogIndex> find_conflict(const LogSlice& slice) const;
@@ -96,6 +96,6 @@ class Log {
 /// Payload bytes that fit one 1,500-byte packet beside the headers of any message.
 inline constexpr std::size_t kDatagramPayloadBudget = 1280;
 /// Datagrams sent to one node without waiting for it. They fit Linux's default socket buffer.
-inline constexpr std::size_t kMaxTrainLength = 40;
+inline constexpr std::size_t kMaxBatchDatagramCount = 40;
 
 }  // namespace cuelock

@@ -216,7 +216,7 @@ struct FeedUpdate {
   /// A position in the sender's log. A receiver that is behind it fetches the difference.
   LogPosition target;
   LogPosition release;
-  /// Another slice of the same train follows.
+  /// Another slice of the same batch follows.
   bool continued = false;
   /// Replaces `slice.entries` in updates to and from players; see wire/projection.h.
   SharedBytes projection;

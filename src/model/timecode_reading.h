@@ -6,8 +6,6 @@
 
 namespace cuelock {
 
-inline constexpr std::size_t kMaxTimecodeReaderCount = 64;
-
 /// One decoded timecode frame. Readers do no filtering; the voters confirm jumps and freewheel.
 struct TimecodeReading {
   /// CueList::timecode_source. Several readers may read the same source.

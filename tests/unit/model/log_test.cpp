@@ -20,21 +20,21 @@ TEST(Log, MergeReplacesTheSuffixFromTheFirstConflict) {
   EXPECT_TRUE(log.contains(make_position(1, 2)));
 }
 
-TEST(Log, TrainIsConsecutiveAndBounded) {
+TEST(Log, BatchIsConsecutiveAndBounded) {
   const auto log = make_log(std::vector(1000, 1), 100);
-  const auto train = log.copy_train(LogIndex(5), log.get_last_index());
-  ASSERT_EQ(train.size(), kMaxTrainLength);
+  const auto batch = log.copy_batch(LogIndex(5), log.get_last_index());
+  ASSERT_EQ(batch.size(), kMaxBatchDatagramCount);
   LogIndex expected_previous(5);
-  for (const auto& slice : train) {
+  for (const auto& slice : batch) {
     EXPECT_EQ(slice.previous.index, expected_previous);
     expected_previous = slice.get_last_index();
   }
 }
 
 TEST(Log, OversizedEntryTravelsAlone) {
-  const auto train = make_log({1, 1}, 100'000).copy_train(LogIndex(0), LogIndex(2));
-  ASSERT_EQ(train.size(), 1);
-  EXPECT_EQ(train[0].entries.size(), 1);
+  const auto batch = make_log({1, 1}, 100'000).copy_batch(LogIndex(0), LogIndex(2));
+  ASSERT_EQ(batch.size(), 1);
+  EXPECT_EQ(batch[0].entries.size(), 1);
 }
 
 }  // namespace

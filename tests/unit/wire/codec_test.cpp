@@ -65,12 +65,12 @@ TEST(MessageCodec, DistinguishesAnAbsentFieldFromZero) {
   }
 }
 
-TEST(MessageCodec, EachSliceOfATrainFitsOneDatagram) {
+TEST(MessageCodec, EachSliceOfABatchFitsOneDatagram) {
   const LogPosition position = make_position(std::int64_t{3} << 32, 100'000'000);
   SecureChannel channel({}, make_rig(), NodeId(0), Incarnation(1));
   for (const std::size_t payload_bytes : {2, 60, 300, 1260}) {
     const auto log = make_log(std::vector(200, INT32_MAX), payload_bytes);
-    auto slice = log.copy_train(LogIndex(0), log.get_last_index()).front();
+    auto slice = log.copy_batch(LogIndex(0), log.get_last_index()).front();
     slice.previous = position;
     std::string datagrams;
     channel.seal_message(NodeId(1),
