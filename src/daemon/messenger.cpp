@@ -79,12 +79,12 @@ void Messenger::handle_datagram(Node& node, std::string_view datagram, LocalTime
       if (const auto message = decode_message(bytes))
         node.receive_message({sender, incarnation, arrival, delivery}, *message);
       break;
-    case kNeedsGreeting:
+    case kNeedsHandshake:
       socket_.send_batch(get_route(sender, Delivery::kUrgent).address,
-                         channel_.seal_greeting(sender, incarnation));
+                         channel_.seal_handshake(sender, incarnation));
       break;
-    case kGreeted:
-      // Only once: two processes at one address would otherwise greet in turn without end.
+    case kPeerRestarted:
+      // Only once: two processes at one address would otherwise exchange handshakes without end.
       for (auto& route : routes_[sender.value]) {
         transmit_messages(route);
         route.messages.clear();

@@ -18,7 +18,7 @@ struct [[gnu::packed]] SecureChannel::Header {
   std::uint16_t sender;
   std::uint16_t receiver;
   std::uint16_t fragment_index;
-  std::uint16_t fragment_count;  ///< 0 in a greeting.
+  std::uint16_t fragment_count;  ///< 0 in a handshake.
   std::uint64_t receiver_incarnation;
   std::uint16_t body_bytes;
 };
@@ -70,7 +70,7 @@ void SecureChannel::seal_message(NodeId receiver, std::string_view message, bool
   }
 }
 
-std::string SecureChannel::seal_greeting(NodeId receiver, Incarnation receiver_incarnation) {
+std::string SecureChannel::seal_handshake(NodeId receiver, Incarnation receiver_incarnation) {
   std::string output;
   seal_datagram({.receiver = static_cast<std::uint16_t>(receiver.value),
                  .receiver_incarnation = receiver_incarnation.value},
@@ -103,7 +103,7 @@ SecureChannel::OpenedDatagram SecureChannel::open_datagram(std::string_view data
   OpenedDatagram opened{Disposition::kConsumed, NodeId(header.sender),
                         Incarnation(header.sender_incarnation)};
   if (header.receiver_incarnation != incarnation_.value) {
-    if (header.fragment_count > 0) opened.disposition = Disposition::kNeedsGreeting;
+    if (header.fragment_count > 0) opened.disposition = Disposition::kNeedsHandshake;
     return opened;
   }
   auto& peer = peers_[header.sender];
@@ -112,7 +112,7 @@ SecureChannel::OpenedDatagram SecureChannel::open_datagram(std::string_view data
   if (!window->second.accept_counter(header.counter)) return opened;
 
   if (header.fragment_count == 0) {
-    if (peer.incarnation != opened.incarnation) opened.disposition = Disposition::kGreeted;
+    if (peer.incarnation != opened.incarnation) opened.disposition = Disposition::kPeerRestarted;
     peer.incarnation = opened.incarnation;
     return opened;
   }

@@ -19,7 +19,7 @@ inline constexpr std::size_t kMaxDatagramBytes = 1472;
 ///
 /// A datagram is accepted once, and only by the incarnation that it names, so a recording is
 /// useless even after the receiver restarts. A sender that names the wrong incarnation is told the
-/// right one in a greeting, which is a datagram without a message.
+/// right one in a handshake, which is a datagram without a message.
 class SecureChannel {
  public:
   using Key = std::array<std::uint8_t, 32>;
@@ -27,8 +27,8 @@ class SecureChannel {
   enum class Disposition : std::uint8_t {
     kMessage,
     kUnauthenticated,  ///< Forged, damaged, or from another cluster, rig or protocol version.
-    kNeedsGreeting,    ///< Addressed to another incarnation: answer with `seal_greeting`.
-    kGreeted,          ///< The peer has a new incarnation and dropped what was sent to it.
+    kNeedsHandshake,   ///< Addressed to another incarnation: answer with `seal_handshake`.
+    kPeerRestarted,    ///< The peer has a new incarnation and dropped what was sent to it.
     kConsumed,         ///< A replay, a fragment of an incomplete message, or from a replaced host.
   };
 
@@ -45,7 +45,7 @@ class SecureChannel {
   /// Appends the datagrams of `message` to `output`. All but the last have kMaxDatagramBytes, as
   /// segmentation offload requires; with `padded` the last has too.
   void seal_message(NodeId receiver, std::string_view message, bool padded, std::string& output);
-  [[nodiscard]] std::string seal_greeting(NodeId receiver, Incarnation receiver_incarnation);
+  [[nodiscard]] std::string seal_handshake(NodeId receiver, Incarnation receiver_incarnation);
   [[nodiscard]] OpenedDatagram open_datagram(std::string_view datagram);
   /// Ignores the hosts of `peer` below this generation from now on.
   void set_host_generation(NodeId peer, std::int64_t generation) {

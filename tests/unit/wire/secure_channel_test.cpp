@@ -17,10 +17,10 @@ struct SecureChannelTest : testing::Test {
 
   void SetUp() override {
     const auto first = receiver.open_datagram(seal_message("first"));
-    ASSERT_EQ(first.disposition, kNeedsGreeting);
+    ASSERT_EQ(first.disposition, kNeedsHandshake);
     ASSERT_EQ(
-        sender.open_datagram(receiver.seal_greeting(first.sender, first.incarnation)).disposition,
-        kGreeted);
+        sender.open_datagram(receiver.seal_handshake(first.sender, first.incarnation)).disposition,
+        kPeerRestarted);
   }
 
   std::string seal_message(std::string_view message, bool padded = false) {
@@ -42,7 +42,7 @@ TEST_F(SecureChannelTest, AcceptsReorderedDatagramsOnce) {
 
 TEST_F(SecureChannelTest, RejectsAReplayAfterTheReceiverRestarts) {
   SecureChannel restarted(key, rig, NodeId(1), Incarnation(12));
-  EXPECT_EQ(restarted.open_datagram(seal_message("one")).disposition, kNeedsGreeting);
+  EXPECT_EQ(restarted.open_datagram(seal_message("one")).disposition, kNeedsHandshake);
 }
 
 TEST_F(SecureChannelTest, RejectsEveryChangedByteAndEveryTruncation) {
