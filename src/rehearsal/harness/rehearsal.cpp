@@ -133,10 +133,16 @@ const std::vector<ClientAttempt>& Rehearsal::wait_for_replies() {
 }
 
 ShowFrame Rehearsal::submit_cue(const Request& cue) {
-  start_submissions({{.cues = {cue}}});
-  for (const auto& attempt : wait_for_replies()) {
-    const auto frame = get_acknowledged_frame(attempt);
-    if (frame && attempt.request.request_id == cue.request_id) return *frame;
+  // A host stall can leave a cue refused or unconfirmed. An operator would then fire it again.
+  constexpr int kMaxRequestCount = 5;
+  auto request = cue;
+  for (int count = 1; count <= kMaxRequestCount; ++count) {
+    start_submissions({{.cues = {request}}});
+    for (const auto& attempt : wait_for_replies()) {
+      const auto frame = get_acknowledged_frame(attempt);
+      if (frame && attempt.request.request_id == request.request_id) return *frame;
+    }
+    request.request_id = fmt::format("{}-repeat-{}", cue.request_id, count);
   }
   throw std::runtime_error(fmt::format("{} was not acknowledged", cue.request_id));
 }
