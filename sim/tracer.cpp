@@ -297,9 +297,8 @@ void Tracer::write_executions() {
                            describe_request(*execution->logged));
     if (const auto& due = execution->due_step) {
       output_ << fmt::format(" step {}:{}", due->operation->list, due->step->cue_number);
-    } else {
-      for (const auto& operation : execution->logged->get_operations())
-        output_ << format_operation(operation);
+    } else if (execution->operation != nullptr) {
+      output_ << format_operation(*execution->operation);
     }
     output_ << '\n';
   }

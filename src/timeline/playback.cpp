@@ -71,6 +71,13 @@ class Execution {
     add_steps(state_.sequences, {owner, &operation}, source_, origin);
   }
 
+  /// Runs the steps that the operations so far have made due, as if the entry ended here.
+  void run_due_steps() {
+    std::erase_if(state_.sequences, is_finished);
+    execute_steps_before(state_, {frame_, source_.index + 1},
+                         [&](CueKey /*key*/, LayerMask layers) { changed_layers_ |= layers; });
+  }
+
   LayerMask finish_execution() {
     std::erase_if(state_.sequences, is_finished);
     return changed_layers_;
@@ -151,8 +158,11 @@ LayerMask execute_cue(PlaybackState& state, const ScheduledCue& cue) {
   } else if (const auto* media = std::get_if<MediaSwitch>(&stamped->request.command)) {
     execution.activate_media({stamped, media});
   } else if (stamped->resolution) {
-    for (const auto& operation : stamped->resolution->operations)
+    const auto& operations = stamped->resolution->operations;
+    for (const auto& operation : operations) {
+      if (&operation != &operations.front()) execution.run_due_steps();
       execution.run_operation(operation, stamped->resolution);
+    }
   }
   return execution.finish_execution();
 }

@@ -47,27 +47,23 @@ Result<json::object> encode_restored_layer(const RestoredLayer& restored, ShowFr
   });
 }
 
-Result<json::array> encode_operations(const verify::Execution& execution, const Rig& rig) {
-  json::array operations;
-  for (const ResolvedOperation& operation : execution.logged->get_operations()) {
-    json::object object{{"verb", get_verb_name(operation.verb)}};
-    if (!operation.list.empty()) object["list"] = operation.list;
-    if (!operation.cue_number.empty()) object["cue_number"] = operation.cue_number;
-    ShowFrame origin = execution.frame;
-    if (const auto& anchor = operation.anchor) {
-      object["anchor"] = kAnchorNames.at(static_cast<std::size_t>(anchor->type));
-      object["timecode"] = format_timecode(anchor->position);
-      origin = anchor->origin_frame;
-    }
-    json::array& layers = object["layers"].emplace_array();
-    for (const RestoredLayer& restored : operation.layers) {
-      const auto layer = encode_restored_layer(restored, origin, rig);
-      if (!layer) return tl::unexpected(layer.error());
-      layers.push_back(*layer);
-    }
-    operations.push_back(std::move(object));
+Result<json::object> encode_operation(const ResolvedOperation& operation, ShowFrame origin,
+                                      const Rig& rig) {
+  json::object object{{"verb", get_verb_name(operation.verb)}};
+  if (!operation.list.empty()) object["list"] = operation.list;
+  if (!operation.cue_number.empty()) object["cue_number"] = operation.cue_number;
+  if (const auto& anchor = operation.anchor) {
+    object["anchor"] = kAnchorNames.at(static_cast<std::size_t>(anchor->type));
+    object["timecode"] = format_timecode(anchor->position);
+    origin = anchor->origin_frame;
   }
-  return operations;
+  json::array& layers = object["layers"].emplace_array();
+  for (const RestoredLayer& restored : operation.layers) {
+    const auto layer = encode_restored_layer(restored, origin, rig);
+    if (!layer) return tl::unexpected(layer.error());
+    layers.push_back(*layer);
+  }
+  return object;
 }
 
 Result<json::object> encode_execution(const verify::Execution& execution, const Rig& rig) {
@@ -90,10 +86,10 @@ Result<json::object> encode_execution(const verify::Execution& execution, const 
     if (due->step->cue_number.empty()) return line;
     line["list"] = due->operation->list;
     line["cue_number"] = due->step->cue_number;
-  } else if (logged_cue == nullptr) {
-    auto operations = encode_operations(execution, rig);
-    if (!operations) return tl::unexpected(operations.error());
-    line["operations"] = *std::move(operations);
+  } else if (execution.operation != nullptr) {
+    auto operation = encode_operation(*execution.operation, execution.frame, rig);
+    if (!operation) return tl::unexpected(operation.error());
+    line["operations"].emplace_array().push_back(*std::move(operation));
   }
   return line;
 }

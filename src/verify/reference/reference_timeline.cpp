@@ -12,7 +12,7 @@ ReferenceTimeline::ReferenceTimeline(const Evidence& evidence, const LogInterpre
 void ReferenceTimeline::apply_release(const ReleaseStep& step) {
   bool changes_past = step.revoked;
   for (const LoggedRequest* logged : step.requests) {
-    pending_.emplace(logged->stamped.assigned_frame, logged->position.index);
+    pending_.try_emplace({logged->stamped.assigned_frame, logged->position.index});
     changes_past = changes_past || logged->stamped.assigned_frame <= expected_.frame;
   }
   if (changes_past) restart_show();
@@ -36,13 +36,16 @@ std::optional<Execution> ReferenceTimeline::execute_next(ShowFrame last_frame) {
   const auto limit =
       due ? std::pair(due->frame, due->log_index) : std::pair(last_frame, LogIndex(INT64_MAX));
   Execution execution;
-  while (execution.logged == nullptr && !pending_.empty() && *pending_.begin() < limit) {
-    const auto [frame, index] = pending_.extract(pending_.begin()).value();
+  std::size_t operation_index = 0;
+  while (execution.logged == nullptr && !pending_.empty() && pending_.begin()->first < limit) {
+    operation_index = pending_.begin()->second;
+    const auto [frame, index] = pending_.extract(pending_.begin()).key();
     const LoggedRequest& logged = interpreter_.get_requests().at(index);
     if (interpreter_.is_executable(logged)) execution = {frame, &logged};
   }
   if (execution.logged != nullptr) {
-    execute_request(*execution.logged);
+    execution.operation = execute_request(*execution.logged, operation_index);
+    if (operation_index > 0) return execution;  // A command changes the history hash once.
   } else if (due) {
     execution = {due->frame, interpreter_.find_request(due->log_index), due,
                  stage_.execute_step(*due)};
@@ -61,11 +64,12 @@ void ReferenceTimeline::restart_show() {
   stage_ = ReferenceStage(evidence_.rig);
   pending_.clear();
   for (const auto& [index, logged] : interpreter_.get_requests()) {
-    if (interpreter_.has_run(logged)) pending_.emplace(logged.stamped.assigned_frame, index);
+    if (interpreter_.has_run(logged)) pending_.try_emplace({logged.stamped.assigned_frame, index});
   }
 }
 
-void ReferenceTimeline::execute_request(const LoggedRequest& logged) {
+const ResolvedOperation* ReferenceTimeline::execute_request(const LoggedRequest& logged,
+                                                            std::size_t operation_index) {
   const ShowFrame frame = logged.stamped.assigned_frame;
   const Command& command = logged.stamped.request.command;
   if (const auto* cue = std::get_if<Cue>(&command)) {
@@ -74,9 +78,12 @@ void ReferenceTimeline::execute_request(const LoggedRequest& logged) {
   } else if (const auto* media = std::get_if<MediaSwitch>(&command)) {
     stage_.switch_media(*media, frame);
   }
-  for (const ResolvedOperation& operation : logged.get_operations()) {
-    stage_.execute_operation(operation, logged.position.index, frame);
-  }
+  const auto& operations = logged.get_operations();
+  if (operations.empty()) return nullptr;
+  if (operation_index + 1 < operations.size())
+    pending_[{frame, logged.position.index}] = operation_index + 1;
+  stage_.execute_operation(operations[operation_index], logged.position.index, frame);
+  return &operations[operation_index];
 }
 
 std::uint64_t ReferenceTimeline::hash_content(const ReferenceStage::Layers& layers,

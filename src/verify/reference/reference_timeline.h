@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "verify/evidence.h"
@@ -18,7 +18,7 @@ struct ExpectedFrame {
   std::vector<std::uint64_t> content_hashes;  ///< Indexed by SurfaceId.
 };
 
-/// A log entry or a step, as it was executed.
+/// A step, an operation of a transport command, or another log entry, as it was executed.
 struct Execution {
   ShowFrame frame;
   /// For a step: the entry that started its sequence.
@@ -26,6 +26,7 @@ struct Execution {
   std::optional<DueStep> due_step;
   /// Of a step, with the positions that a late timecode step advances.
   std::vector<Action> step_actions;
+  const ResolvedOperation* operation = nullptr;
 };
 
 /// A direct transcription of docs/playback.md. To go back, it replays the show from its start.
@@ -38,20 +39,23 @@ class ReferenceTimeline {
   void apply_release(const ReleaseStep& step);
   /// The result is valid until the next call.
   const ExpectedFrame& compute_frame(ShowFrame frame);
-  /// Executes the next entry or step, unless its frame is after `last_frame`. It reads no media.
+  /// Executes the next Execution, unless its frame is after `last_frame`. It reads no media.
   std::optional<Execution> execute_next(ShowFrame last_frame);
   [[nodiscard]] const ReferenceStage& get_stage() const { return stage_; }
 
  private:
   void restart_show();
-  void execute_request(const LoggedRequest& logged);
+  /// Returns the operation, if the request has any.
+  const ResolvedOperation* execute_request(const LoggedRequest& logged,
+                                           std::size_t operation_index);
   [[nodiscard]] std::uint64_t hash_content(const ReferenceStage::Layers& layers,
                                            ShowFrame frame) const;
 
   const Evidence& evidence_;
   const LogInterpreter& interpreter_;
-  /// Released requests that have not been executed, in execution order.
-  std::set<std::pair<ShowFrame, LogIndex>> pending_;
+  /// Released requests that have not been executed, in execution order, with the index of the next
+  /// operation.
+  std::map<std::pair<ShowFrame, LogIndex>, std::size_t> pending_;
   ReferenceStage stage_;
   ExpectedFrame expected_;
 };

@@ -48,7 +48,7 @@ def find_revocable_intervals(record):
 
 
 def check_content(record, ticks):
-    lines = record.cues + record.generated_lines
+    lines = record.execution_lines or record.cues + record.generated_lines
     playback = Playback(lines, record.media_versions, record.initial_version)
     revocable_intervals = find_revocable_intervals(record)
     for tick in sorted(ticks, key=lambda tick: tick.number):

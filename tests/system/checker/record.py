@@ -139,6 +139,8 @@ class Record:
     cues: list = field(default_factory=list)
     # The other exported lines: the steps of commands, timecode anchors and fader levels.
     generated_lines: list = field(default_factory=list)
+    # The export as printed, where the steps of a command may separate its operations.
+    execution_lines: list = field(default_factory=list)
     rows: list = field(default_factory=list)
     # For each voter, the request ids in its cue log file.
     stored_ids: dict = field(default_factory=dict)

@@ -59,6 +59,20 @@ def is_generated_line(line, command_indexes):
     return has_level_action(line) or line["log_index"] in command_indexes
 
 
+def merge_operations(lines):
+    """Returns one line per transport command in place of one per operation."""
+    merged_lines, operations = [], {}
+    for line in lines:
+        if "operations" not in line:
+            merged_lines.append(line)
+        elif line["log_index"] in operations:
+            operations[line["log_index"]] += line["operations"]
+        else:
+            operations[line["log_index"]] = list(line["operations"])
+            merged_lines.append(line | {"operations": operations[line["log_index"]]})
+    return merged_lines
+
+
 def read_exports(cluster, record):
     output = run_cuelock("export", "cues", cluster.directory, "--transport").stdout
     lines = [{"actions": []} | json.loads(text) for text in output.splitlines()]
@@ -67,7 +81,8 @@ def read_exports(cluster, record):
     expected_lines.sort(key=lambda line: line["log_index"])
     assert list(map(json.loads, plain_texts)) == expected_lines, "--transport changes the cue lines"
     command_indexes = {line["log_index"] for line in lines if "operations" in line}
-    for line in lines:
+    record.execution_lines = lines
+    for line in merge_operations(lines):
         is_generated = is_generated_line(line, command_indexes)
         (record.generated_lines if is_generated else record.cues).append(line)
     reader = csv.reader(run_cuelock("export", "frames", cluster.directory).stdout.splitlines())
