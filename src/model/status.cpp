@@ -8,7 +8,9 @@ void ClusterStatus::derive_readiness(const Rig& rig, bool accepting) {
   for (SurfaceId id; id.value < surfaces.size(); ++id) {
     if (out_of_service.contains(id)) continue;
     const auto& surface = surfaces[id.value];
-    ready = ready && !surface.dark && !surface.blocks_cues;
+    // After a start of the sink, a surface without a player is not yet dark.
+    const bool was_presented = surface.takeover_frame > ShowFrame();
+    ready = ready && was_presented && !surface.dark && !surface.blocks_cues;
     redundant = redundant && surface.on_air && surface.standby;
   }
   redundant = redundant && ready;

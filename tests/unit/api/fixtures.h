@@ -27,6 +27,7 @@ inline ClusterStatus make_healthy_status(const Rig& rig) {
                        .show_frame = ShowFrame(4020)};
   for (const auto surface : rig.get_all_surfaces().to_vector()) {
     status.surfaces.push_back({.epoch = Epoch(1),
+                               .takeover_frame = ShowFrame(1),
                                .on_air = rig.get_player(surface, 0),
                                .standby = rig.get_player(surface, 1)});
   }

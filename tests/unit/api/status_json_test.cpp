@@ -35,7 +35,7 @@ TEST_F(StatusJson, EncodesAHealthyCluster) {
       "healthy_voters": ["voter-0", "voter-1", "voter-2"], "alarms": [],
       "media_version": null, "previous_media_version": null, "players": [],
       "surfaces": [{"name": "surface-0", "epoch": 1, "on_air": "surface-0-a",
-                    "standby": "surface-0-b", "takeover_frame": 0, "dark": false,
+                    "standby": "surface-0-b", "takeover_frame": 1, "dark": false,
                     "in_service": true, "content_differs": false, "blocks_cues": false,
                     "drained": [], "output": null}]})")
                       .value());

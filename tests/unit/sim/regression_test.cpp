@@ -277,7 +277,20 @@ TEST_F(RegressionTest, RebootedSinkInheritsNoTimeFarBelowTheLimitOfAVoter) {
   EXPECT_GT(last_tick_, cluster_->get_rig().frame_rate.get_frame_at(reply.bound.limit));
 }
 
-TEST_F(RegressionTest, RestartedPlayersOfAnErasedSinkStayBlankUntilTheVoterIsReachable) {
+TEST_F(RegressionTest, RestartedSinkIsNotReadyBeforeEverySurfaceWasPresented) {
+  start_cluster();
+  kill_nodes({sink_});
+  kill_nodes(list_players(kSurface0));
+  start_nodes({sink_});
+  advance_until([&] { return get_status(sink_).ready || get_surface_status(kSurface0).dark; }, 1s);
+  EXPECT_FALSE(get_status(sink_).ready);
+}
+
+/// The parameter tells whether one of the restarted players cannot reach the sink.
+class ErasedSinkTest : public Scenario, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(PartnerCutOff, ErasedSinkTest, testing::Bool());
+
+TEST_P(ErasedSinkTest, RestartedPlayersStayBlankUntilTheVoterIsReachable) {
   start_cluster(make_rig(1, 2));
   EXPECT_THAT(send_request(make_cue()), is_acknowledged());
   advance_time(100ms);
@@ -285,6 +298,7 @@ TEST_F(RegressionTest, RestartedPlayersOfAnErasedSinkStayBlankUntilTheVoterIsRea
   kill_nodes({sink_});
   kill_nodes(list_players(kSurface0));
   get_disk(sink_).replace_content({});
+  if (GetParam()) cut_links({list_players(kSurface0).back()}, {sink_});
   start_nodes(list_players(kSurface0));
   advance_time(kCatchUpTimeout);
   // Delays the first tick until the restart of the sink no longer excuses a blank one.
