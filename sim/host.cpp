@@ -123,13 +123,13 @@ void Host::enqueue_request(AttemptId attempt, Request request) {
 }
 
 void Host::enqueue_sink_command(AttemptId attempt, SinkCommand command) {
-  enqueue_input([=, this](LocalTime /*arrival*/) {
-    process_->voter->submit_sink_command(attempt, command.verb, command.player);
+  enqueue_input([=, this](LocalTime arrival) {
+    process_->voter->submit_sink_command(attempt, command.verb, command.player, arrival);
   });
 }
 
 void Host::enqueue_level(const Action& action) {
-  enqueue_input([=, this](LocalTime /*arrival*/) { process_->voter->submit_level(action); });
+  enqueue_input([=, this](LocalTime arrival) { process_->voter->submit_level(action, arrival); });
 }
 
 void Host::enqueue_timecode(const TimecodeReading& reading) {

@@ -4,6 +4,7 @@
 
 #include "sim/duplicate_checks.h"
 #include "sim/history_checker.h"
+#include "sim/request_order_check.h"
 #include "sim/resolution_checker.h"
 
 namespace cuelock::sim {
@@ -75,6 +76,7 @@ void Simulation::heal_and_check_progress() {
   }
   complete_requests(cues);
   cluster_.advance_time((rig.lead_frames + 2) * rig.frame_rate.get_period());
+  check_request_order(cluster_);
   check_show_control();
 }
 

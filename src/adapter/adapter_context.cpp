@@ -50,7 +50,7 @@ struct AdapterContext::DatagramPort {
 
 struct AdapterContext::MidiPort {
   MidiPort(ControlHub& hub, const std::filesystem::path& path)
-      : reader(hub, path, StreamReader::FileMode::kNewBytes,
+      : reader(hub, path, StreamReader::Content::kCommands,
                [this](StreamReader& stream, bool) { return make_consumer(stream); }) {}
 
   StreamReader::Consumer make_consumer(StreamReader& stream) {
@@ -143,7 +143,8 @@ Result<> AdapterContext::submit_command(ConsoleCommand command, const CommandOri
     if (on_result) on_result(request_id, reply);
   };
   if (command.muted) {
-    hub_.submit_mute(*command.muted, std::move(on_reply));
+    hub_.submit_sink_command(*command.muted ? SinkVerb::kMute : SinkVerb::kRestore, {},
+                             origin.arrival, std::move(on_reply));
     return {};
   }
 
@@ -157,7 +158,7 @@ Result<> AdapterContext::submit_command(ConsoleCommand command, const CommandOri
   if (auto result = validate_request(request, rig); !result) return result;
   const auto* cue = std::get_if<Cue>(&request.command);
   if (cue != nullptr && !due_time && std::ranges::all_of(cue->actions, is_level)) {
-    for (const auto& action : cue->actions) hub_.submit_level(action);
+    for (const auto& action : cue->actions) hub_.submit_level(action, origin.arrival);
   } else {
     hub_.submit_request(request, origin.arrival, std::move(on_reply));
   }

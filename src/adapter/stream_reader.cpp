@@ -24,12 +24,15 @@ struct stat get_file_status(const FileDescriptor& file) {
 
 }  // namespace
 
-StreamReader::StreamReader(ControlHub& hub, std::filesystem::path path, FileMode file_mode,
+StreamReader::StreamReader(ControlHub& hub, std::filesystem::path path, Content content,
                            ConsumerFactory make_consumer)
-    : hub_(hub), path_(std::move(path)), make_consumer_(std::move(make_consumer)) {
+    : hub_(hub),
+      path_(std::move(path)),
+      content_(content),
+      make_consumer_(std::move(make_consumer)) {
   std::error_code error;
   const auto file_bytes = std::filesystem::file_size(path_, error);
-  if (!error && file_mode == FileMode::kNewBytes) initial_offset_ = file_bytes;
+  if (!error && content == Content::kCommands) resume_offset_ = file_bytes;
   thread_ = std::thread([this] { read_streams(); });
   ::pthread_setname_np(thread_.native_handle(), "stream");
 }
@@ -54,6 +57,8 @@ void StreamReader::sleep_until(LocalTime time) const {
 
 void StreamReader::read_streams() {
   FileDescriptor stream;
+  // The last regular file stays open, so that no other can get its inode number.
+  FileDescriptor last_file;
   int logged_error = 0;
   for (Duration delay{}; !stop_.wait_for(delay);) {
     // The old descriptor is closed afterwards, so a FIFO always has a reader and loses no byte.
@@ -63,11 +68,18 @@ void StreamReader::read_streams() {
     delay = kReopenInterval;
     if (stream.is_open()) {
       if (std::exchange(logged_error, 0) != 0) spdlog::info("opened {}", path_.string());
-      ::lseek(descriptor, static_cast<off_t>(std::exchange(initial_offset_, 0)), SEEK_SET);
       const auto mode = get_file_status(stream).st_mode;
+      if (last_file.is_open() &&
+          get_file_status(last_file).st_ino != get_file_status(stream).st_ino)
+        resume_offset_ = 0;
+      ::lseek(descriptor, static_cast<off_t>(resume_offset_), SEEK_SET);
       error = read_stream(stream, S_ISREG(mode));
       if (S_ISFIFO(mode)) {
         delay = {};
+      } else if (S_ISREG(mode) && content_ == Content::kCommands) {
+        const auto offset = ::lseek(descriptor, 0, SEEK_CUR);
+        resume_offset_ = offset <= get_file_status(stream).st_size ? offset : 0;
+        last_file = std::exchange(stream, {});
       } else {
         stream = {};  // A MIDI device can be opened only once at a time.
       }
@@ -82,11 +94,16 @@ void StreamReader::read_streams() {
 int StreamReader::read_stream(const FileDescriptor& stream, bool is_regular_file) {
   auto consume_bytes = make_consumer_(*this, is_regular_file);
   std::vector<char> buffer(kReadBytes);
+  // A stream has no arrival times. All that is known is that unread bytes are newer than this.
+  auto empty_time = read_monotonic_clock();
   while (!stop_.is_requested()) {
+    const auto wait_end = read_monotonic_clock() + kReopenInterval;
     if (!stop_.wait_for_events(stream.get(), POLLIN, kReopenInterval)) {
+      empty_time = std::min(wait_end, read_monotonic_clock());
       if (is_replaced_or_truncated(stream)) break;
       continue;
     }
+    const auto oldest_arrival = std::exchange(empty_time, read_monotonic_clock());
     const auto byte_count = ::read(stream.get(), buffer.data(), buffer.size());
     if (byte_count < 0 && errno != EAGAIN) return errno;
     if (byte_count == 0 && (!is_regular_file || stop_.wait_for(kFilePollInterval) ||
@@ -94,8 +111,14 @@ int StreamReader::read_stream(const FileDescriptor& stream, bool is_regular_file
       break;
     }
     if (byte_count <= 0 || !consume_bytes) continue;
-    const auto result =
-        consume_bytes(std::string_view(buffer.data(), byte_count), read_monotonic_clock());
+    const auto now = read_monotonic_clock();
+    if (content_ == Content::kCommands && now - oldest_arrival > kMaxInputStall) {
+      spdlog::warn("{}: dropped {} bytes that may be {} ms old", path_.string(), byte_count,
+                   (now - oldest_arrival) / 1ms);
+      consume_bytes = make_consumer_(*this, is_regular_file);
+      continue;
+    }
+    const auto result = consume_bytes(std::string_view(buffer.data(), byte_count), now);
     if (!result) {
       spdlog::warn("{}: {}", path_.string(), result.error().message);
       consume_bytes = nullptr;

@@ -13,18 +13,18 @@ namespace cuelock {
 /// reading a disk can block. It opens the path again whenever the stream ends.
 class StreamReader {
  public:
-  /// How a regular file is read.
-  enum class FileMode : std::uint8_t {
-    kWholeFile,
-    /// Skips what the file holds when the voter starts, so that a restart repeats no command.
-    kNewBytes,
+  enum class Content : std::uint8_t {
+    kAudio,
+    /// Old commands must not run. The reader skips what a regular file holds when the voter starts,
+    /// and what arrives while the voter is stalled.
+    kCommands,
   };
   /// Runs on the reader's thread. After an error, the rest of the stream is discarded.
   using Consumer = std::function<Result<>(std::string_view bytes, LocalTime arrival)>;
   /// Runs on the reader's thread each time that the path has been opened.
   using ConsumerFactory = std::function<Consumer(StreamReader&, bool is_regular_file)>;
 
-  StreamReader(ControlHub& hub, std::filesystem::path path, FileMode file_mode,
+  StreamReader(ControlHub& hub, std::filesystem::path path, Content content,
                ConsumerFactory make_consumer);
   /// The control thread must have stopped.
   ~StreamReader();
@@ -43,9 +43,10 @@ class StreamReader {
 
   ControlHub& hub_;
   const std::filesystem::path path_;
+  const Content content_;
   const ConsumerFactory make_consumer_;
-  /// The size of the file that FileMode::kNewBytes skips.
-  std::uintmax_t initial_offset_ = 0;
+  /// The bytes of a regular file of commands that are not read again.
+  std::uintmax_t resume_offset_ = 0;
   StopSignal stop_;
   Notifier task_done_;
   std::thread thread_;

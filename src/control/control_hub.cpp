@@ -181,13 +181,14 @@ void ControlHub::submit_request(const Request& request, LocalTime arrival, Reply
                                state_->stage_input());
 }
 
-void ControlHub::submit_sink_command(SinkVerb verb, NodeId player, ReplyHandler on_reply) {
+void ControlHub::submit_sink_command(SinkVerb verb, NodeId player, LocalTime arrival,
+                                     ReplyHandler on_reply) {
   const auto attempt = state_->attempts.add_handler(std::move(on_reply));
-  state_->stage_input().sink_commands.push_back({attempt, verb, player});
+  state_->stage_input().sink_commands.push_back({attempt, verb, player, arrival});
 }
 
-void ControlHub::submit_level(const Action& action) {
-  state_->stage_input().levels.push_back(action);
+void ControlHub::submit_level(const Action& action, LocalTime arrival) {
+  state_->stage_input().levels.push_back({action, arrival});
 }
 
 void ControlHub::submit_timecode(TimecodeReading reading, LocalTime frame_start) {

@@ -89,12 +89,9 @@ class ControlHub {
   void submit_request(const Request& request, LocalTime arrival, ReplyHandler on_reply,
                       std::uint64_t connection_id = 0);
   /// Bypasses the log. The reply is kAcknowledged once the sink has executed the command.
-  void submit_sink_command(SinkVerb verb, NodeId player, ReplyHandler on_reply);
-  void submit_mute(bool muted, ReplyHandler on_reply) {
-    submit_sink_command(muted ? SinkVerb::kMute : SinkVerb::kRestore, {}, std::move(on_reply));
-  }
+  void submit_sink_command(SinkVerb verb, NodeId player, LocalTime arrival, ReplyHandler on_reply);
   /// Sets a fader, with no reply. `action` is a kLevel that has passed validate_actions.
-  void submit_level(const Action& action);
+  void submit_level(const Action& action, LocalTime arrival);
   /// `frame_start` is when `reading.timecode` began.
   void submit_timecode(TimecodeReading reading, LocalTime frame_start);
   void force_recovery();

@@ -12,6 +12,10 @@
 
 namespace cuelock {
 
+/// Commands of unknown age must not run after a longer stall. It is below the 500 ms in which a GO
+/// that another voter has also received counts as a duplicate.
+inline constexpr Duration kMaxInputStall = 450ms;
+
 struct ControlAttempt {
   AttemptId id;
   EncodedRequest request;
@@ -23,6 +27,12 @@ struct SinkAttempt {
   AttemptId id;
   SinkVerb verb = SinkVerb::kMute;
   NodeId player;
+  LocalTime arrival;
+};
+
+struct LevelInput {
+  Action action;
+  LocalTime arrival;
 };
 
 struct TimecodeInput {
@@ -34,7 +44,7 @@ struct TimecodeInput {
 struct ControlInput {
   std::vector<ControlAttempt> attempts;
   std::vector<SinkAttempt> sink_commands;
-  std::vector<Action> levels;
+  std::vector<LevelInput> levels;
   std::vector<TimecodeInput> timecodes;
   bool recovery_requested = false;
   bool status_requested = false;

@@ -20,7 +20,7 @@ void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& lo
   loop.run_steps(sink, [&] {
     const auto input = hub.take_input();
     std::vector<AttemptReply> replies;
-    for (const auto& [id, verb, player] : input.sink_commands) {
+    for (const auto& [id, verb, player, arrival] : input.sink_commands) {
       replies.push_back({id, sink.execute_command(verb, player)
                                  ? Reply{ReplyStatus::kAcknowledged}
                                  : Reply{ReplyStatus::kRefused, RefusalReason::kNoStandby}});

@@ -13,11 +13,11 @@ namespace cuelock {
 namespace {
 
 void submit_input(ControlInput& input, Voter& voter) {
-  for (const auto& [id, verb, player] : input.sink_commands)
-    voter.submit_sink_command(id, verb, player);
+  for (const auto& [id, verb, player, arrival] : input.sink_commands)
+    voter.submit_sink_command(id, verb, player, arrival);
   for (auto& [id, request, arrival] : input.attempts)
     voter.submit_request(id, std::move(request), arrival);
-  for (const auto& action : input.levels) voter.submit_level(action);
+  for (const auto& [action, arrival] : input.levels) voter.submit_level(action, arrival);
   for (auto& [reading, frame_start] : input.timecodes)
     voter.submit_timecode(std::move(reading), frame_start);
   if (input.recovery_requested) voter.force_recovery();

@@ -117,12 +117,12 @@ void RequestDispatcher::dispatch_json(const Route& route, std::optional<JsonElem
     return documents_.serve_document(route.endpoint, std::move(responder));
   const auto json = body ? *body : parser_.parse_document("{}").value();
   if (route.is_sink_command()) {
-    submit_sink_command(route, json, std::move(responder));
+    submit_sink_command(route, json, caller, std::move(responder));
   } else if (route.endpoint == kRecover) {
     hub_.force_recovery();
     responder({202, kAcceptedBody});
   } else if (route.endpoint == kLevels) {
-    responder(submit_levels(json));
+    responder(submit_levels(json, caller));
   } else {
     const auto defaults = make_defaults(route, caller);
     auto batch = decode_batch(route, json, hub_.get_names(), defaults);
@@ -187,20 +187,20 @@ void RequestDispatcher::submit_batch(const Route& route, RequestBatch batch, con
 }
 
 void RequestDispatcher::submit_sink_command(const Route& route, JsonElement body,
-                                            Responder responder) {
+                                            const Caller& caller, Responder responder) {
   const auto command = decode_sink_command(route, body, hub_.get_names());
   if (!command) return responder(make_invalid_response({command.error()}, std::nullopt));
   auto on_reply = [this, verb = command->verb,
                    responder = std::move(responder)](const Reply& reply) {
     responder({get_http_status(reply), serialize(encode_sink_reply(verb, reply, hub_.get_rig()))});
   };
-  hub_.submit_sink_command(command->verb, command->player, std::move(on_reply));
+  hub_.submit_sink_command(command->verb, command->player, caller.arrival, std::move(on_reply));
 }
 
-HttpResponse RequestDispatcher::submit_levels(JsonElement body) {
+HttpResponse RequestDispatcher::submit_levels(JsonElement body, const Caller& caller) {
   const auto actions = decode_levels(body, hub_.get_names());
   if (!actions) return make_invalid_response({actions.error()}, std::nullopt);
-  for (const auto& action : *actions) hub_.submit_level(action);
+  for (const auto& action : *actions) hub_.submit_level(action, caller.arrival);
   return {202, kAcceptedBody};
 }
 

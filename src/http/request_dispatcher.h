@@ -36,8 +36,9 @@ class RequestDispatcher {
   [[nodiscard]] RequestDefaults make_defaults(const Route& route, const Caller& caller);
   void submit_batch(const Route& route, RequestBatch batch, const Caller& caller,
                     Responder responder);
-  void submit_sink_command(const Route& route, JsonElement body, Responder responder);
-  [[nodiscard]] HttpResponse submit_levels(JsonElement body);
+  void submit_sink_command(const Route& route, JsonElement body, const Caller& caller,
+                           Responder responder);
+  [[nodiscard]] HttpResponse submit_levels(JsonElement body, const Caller& caller);
 
   ControlHub& hub_;
   DocumentService& documents_;

@@ -101,6 +101,13 @@ struct ForwardedRequests {
   /// The size of each EncodedRequest::bytes, and their concatenation.
   std::vector<std::size_t> sizes;
   std::string payloads;
+  /// The sender numbers its attempts from 1. These are the last in this message, and the last
+  /// before it that the sender's log lacks, or 0.
+  std::int64_t last_sequence = 0;
+  std::int64_t predecessor_sequence = 0;
+  Incarnation sender;
+  /// The end of the sender's log. A leader without it may lack earlier attempts.
+  LogPosition log_position;
 };
 
 /// From a reader's voter to all others, so that a new leader is already locked.

@@ -2,6 +2,7 @@
 
 #include "adapter/adapter_context.h"
 #include "adapter/read_watch.h"
+#include "adapter/stall_detector.h"
 
 namespace cuelock {
 
@@ -40,6 +41,7 @@ class OscTcpListener {
 
   AdapterContext& context_;
   PacketHandler on_packet_;
+  StallDetector stall_detector_;
   Socket listener_;
   ReadWatch watch_;
   std::uint64_t last_connection_id_ = 0;

@@ -61,6 +61,7 @@ void Ledger::follow_log() {
 }
 
 void Ledger::restore_checkpoint() {
+  ++truncation_count_;
   while (!checkpoints_.empty() && !log_.contains(checkpoints_.back().position))
     checkpoints_.pop_back();
   context_.record_event(checkpoints_.empty() ? "ledger_rebuilt" : "ledger_checkpoint_restored");

@@ -84,6 +84,8 @@ class Ledger {
   [[nodiscard]] bool is_behind() const {
     return position_ != log_.get_last_position() && log_.contains(position_);
   }
+  [[nodiscard]] LogPosition get_position() const { return position_; }
+  [[nodiscard]] std::int64_t get_truncation_count() const { return truncation_count_; }
   [[nodiscard]] const LedgerState& get_state() const { return state_; }
   [[nodiscard]] const RequestTable& get_requests() const { return requests_; }
   /// The record of a request that reached a voter in `scope`, if the log has it.
@@ -117,6 +119,7 @@ class Ledger {
   NodeContext& context_;
   const Log& log_;
   LogPosition position_;
+  std::int64_t truncation_count_ = 0;
   LedgerState state_;
   RequestTable requests_;
   std::deque<Checkpoint> checkpoints_;

@@ -85,22 +85,38 @@ void Sequencer::stamp_batch() {
 void Sequencer::stamp_requests(const ForwardedRequests& requests, const StampInputs& inputs) {
   // The sender has seen a change of performance that this leader has yet to decide again.
   if (requests.scope > ledger_.get_state().request_scope) return;
+  if (!store_.get_log().contains(requests.log_position)) return;
+  if (reorder_buffer_.hold_if_early(requests)) {
+    context_.record_event("forwarded_requests_held");
+    return;
+  }
   std::string_view payloads = requests.payloads;
   for (const auto size : requests.sizes) {
     auto request = decode_request_bytes(payloads.substr(0, size));
     payloads.remove_prefix(size);
-    if (ledger_.find_record(hash_bytes_wide(request.request_id), requests.scope) != nullptr)
-      continue;
-    if (std::holds_alternative<ShowPart>(request.command))
-      show_part_index_ = store_.get_log().get_last_index() + 1;
-    auto operation = stamp_request(std::move(request), requests.received_frame, inputs);
-    const auto* refused = std::get_if<RefusedRequest>(&operation);
-    // A refusal is final, so it must not rest on reports that have merely not arrived yet.
-    if (refused != nullptr && refused->refusal.reason == RefusalReason::kMediaMissing &&
-        !media_table_.is_complete())
-      continue;
-    append_operation(std::move(operation));
+    if (ledger_.find_record(hash_bytes_wide(request.request_id), requests.scope) == nullptr &&
+        !append_request(std::move(request), requests.received_frame, inputs)) {
+      return;
+    }
   }
+  for (auto& successors : reorder_buffer_.complete_requests(requests)) {
+    queued_count_ += successors.sizes.size();
+    queued_requests_.push_back(std::move(successors));
+  }
+}
+
+bool Sequencer::append_request(Request request, ShowFrame received_frame,
+                               const StampInputs& inputs) {
+  if (std::holds_alternative<ShowPart>(request.command))
+    show_part_index_ = store_.get_log().get_last_index() + 1;
+  auto operation = stamp_request(std::move(request), received_frame, inputs);
+  const auto* refused = std::get_if<RefusedRequest>(&operation);
+  // A refusal is final, so it must not rest on reports that have merely not arrived yet.
+  if (refused != nullptr && refused->refusal.reason == RefusalReason::kMediaMissing &&
+      !media_table_.is_complete())
+    return false;
+  append_operation(std::move(operation));
+  return true;
 }
 
 void Sequencer::receive_report(NodeId sender, const ReleaseReport& report) {

@@ -2,6 +2,7 @@
 
 #include "adapter/stream_reader.h"
 #include "timecode/artnet_codec.h"
+#include "timecode/capture_clock.h"
 #include "timecode/ltc_decoder.h"
 #include "timecode/mtc_decoder.h"
 
@@ -21,7 +22,7 @@ class TimecodeReaders::Reader {
         break;
       case TimecodeProtocol::kLtc:
         audio_reader_.emplace(context.get_hub(), config.endpoint.path,
-                              StreamReader::FileMode::kWholeFile,
+                              StreamReader::Content::kAudio,
                               std::bind_front(&Reader::make_ltc_consumer, this));
     }
   }
@@ -49,20 +50,22 @@ class TimecodeReaders::Reader {
 
   StreamReader::Consumer make_ltc_consumer(StreamReader& stream, bool is_regular_file) {
     return [this, &stream, is_regular_file, decoder = std::make_shared<LtcDecoder>(config_.audio),
-            first_sample_time = kDistantFuture](std::string_view bytes,
-                                                LocalTime arrival) mutable -> Result<> {
+            clock = CaptureClock(), first_arrival = kDistantFuture](
+               std::string_view bytes, LocalTime arrival) mutable -> Result<> {
       const auto frames = decoder->decode_bytes(bytes);
       if (!frames) return tl::unexpected(frames.error());
-      // A file starts to play when it is first read. A stream's last sample has just been captured,
-      // so none of the sleeps below delays it.
-      first_sample_time = is_regular_file ? std::min(first_sample_time, arrival)
-                                          : arrival - decoder->get_position();
+      // A file starts to play when it is first read. None of the sleeps below delays a live stream.
+      first_arrival = std::min(first_arrival, arrival);
+      const auto origin = is_regular_file
+                              ? first_arrival
+                              : clock.observe_read(bytes.size(), decoder->get_position(), arrival);
+      if (!origin) return {};
       for (const auto& frame : *frames) {
-        const auto start = first_sample_time + frame.start;
+        const auto start = *origin + frame.start;
         stream.sleep_until(start);
         stream.run_on_control_thread([this, frame, start] { submit_frame(frame.timecode, start); });
       }
-      stream.sleep_until(first_sample_time + decoder->get_position());
+      stream.sleep_until(*origin + decoder->get_position());
       return {};
     };
   }

@@ -45,6 +45,7 @@ void Gateway::submit_request(AttemptId attempt, EncodedRequest request, LocalTim
 }
 
 void Gateway::add_attempt(Attempt attempt) {
+  attempt.sequence = ++last_sequence_;
   attempts_.push_back(std::move(attempt));
   ++new_count_;
   ++unlogged_count_;
@@ -79,6 +80,7 @@ std::vector<ForwardedRequests> Gateway::poll(const View& view) {
   const auto first =
       scans_all ? attempts_.begin() : attempts_.end() - static_cast<std::ptrdiff_t>(new_count_);
   new_count_ = 0;
+  if (scans_all) last_unlogged_sequence_ = 0;
   const auto answered = std::remove_if(first, attempts_.end(), [&](Attempt& attempt) {
     if (leader_changed) attempt.next_forward_time = kDistantPast;
     auto reply = advance_attempt(attempt);
@@ -108,6 +110,7 @@ std::optional<Reply> Gateway::advance_attempt(Attempt& attempt) {
   if (record != nullptr) return std::nullopt;
 
   ++unlogged_count_;
+  const auto predecessor_sequence = std::exchange(last_unlogged_sequence_, attempt.sequence);
   if (view_.unavailability != RefusalReason::kNone) {
     if (attempt.forward_count > 0 || context_.now - available_time_ < kUnavailabilityGrace) {
       return std::nullopt;
@@ -119,7 +122,7 @@ std::optional<Reply> Gateway::advance_attempt(Attempt& attempt) {
     const auto doubling_count = std::min(attempt.forward_count++ / 2, kMaxForwardDoublingCount);
     attempt.next_forward_time = context_.now + (kForwardInterval * (1 << doubling_count)) +
                                 (static_cast<std::int64_t>(unlogged_count_) * kQueueingDelay);
-    forward_request(attempt.request, *attempt.received_frame, *scope);
+    forward_request(attempt, *attempt.received_frame, *scope, predecessor_sequence);
   }
   return std::nullopt;
 }
@@ -142,16 +145,23 @@ void Gateway::answer_attempt(AttemptId attempt, const EncodedRequest& request, R
   replies_.push_back({attempt, std::move(reply)});
 }
 
-void Gateway::forward_request(const EncodedRequest& request, ShowFrame received_frame,
-                              std::int64_t scope) {
-  if (forwarded_.empty() ||
+void Gateway::forward_request(const Attempt& attempt, ShowFrame received_frame, std::int64_t scope,
+                              std::int64_t predecessor_sequence) {
+  const auto& request = attempt.request;
+  if (forwarded_.empty() || forwarded_.back().last_sequence != predecessor_sequence ||
       forwarded_.back().payloads.size() + request.bytes.size() +
               (forwarded_.back().sizes.size() * kForwardingOverheadBytes) >
           kDatagramPayloadBudget ||
       forwarded_.back().received_frame != received_frame || forwarded_.back().scope != scope) {
-    forwarded_.emplace_back(ForwardedRequests{received_frame, scope})
+    forwarded_
+        .emplace_back(ForwardedRequests{.received_frame = received_frame,
+                                        .scope = scope,
+                                        .predecessor_sequence = predecessor_sequence,
+                                        .sender = context_.incarnation,
+                                        .log_position = ledger_.get_position()})
         .payloads.reserve(kDatagramPayloadBudget);
   }
+  forwarded_.back().last_sequence = attempt.sequence;
   forwarded_.back().sizes.push_back(request.bytes.size());
   forwarded_.back().payloads += request.bytes;
 }

@@ -11,6 +11,8 @@ namespace cuelock {
 ///
 /// Once a request has been forwarded, a copy may reach a leader at any later time. From then on
 /// only the committed log can refuse it; without that the answer is `unconfirmed`.
+///
+/// Each forwarded request names the one before it, so loss and elections do not reorder them.
 class Gateway {
  public:
   /// The voter's state, as far as it affects attempts.
@@ -22,6 +24,8 @@ class Gateway {
     RefusalReason unavailability = RefusalReason::kNone;
     /// The log may lack a change of performance, after which a known request id is a new request.
     bool stale = false;
+    /// Changes when requests may have left the log.
+    std::int64_t truncation_count = 0;
     bool operator==(const View&) const = default;
   };
 
@@ -46,6 +50,7 @@ class Gateway {
     std::optional<std::int64_t> scope;
     LocalTime next_forward_time = kDistantPast;
     int forward_count = 0;
+    std::int64_t sequence = 0;
   };
 
   void add_attempt(Attempt attempt);
@@ -56,7 +61,8 @@ class Gateway {
   [[nodiscard]] std::optional<Reply> find_final_reply(const Attempt& attempt,
                                                       const RequestRecord& record) const;
   void answer_attempt(AttemptId attempt, const EncodedRequest& request, Reply reply);
-  void forward_request(const EncodedRequest& request, ShowFrame received_frame, std::int64_t scope);
+  void forward_request(const Attempt& attempt, ShowFrame received_frame, std::int64_t scope,
+                       std::int64_t predecessor_sequence);
 
   NodeContext& context_;
   const Ledger& ledger_;
@@ -73,6 +79,8 @@ class Gateway {
   /// How many of the last attempts no poll has seen, and how many of all were not in the log.
   std::size_t new_count_ = 0;
   std::size_t unlogged_count_ = 0;
+  std::int64_t last_sequence_ = 0;
+  std::int64_t last_unlogged_sequence_ = 0;
   std::vector<ForwardedRequests> forwarded_;
   std::vector<AttemptReply> replies_;
   std::optional<LocalGoFailure> go_failure_;

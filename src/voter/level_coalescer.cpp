@@ -9,12 +9,13 @@ constexpr Duration kRetryTime = 2s;
 
 }  // namespace
 
-void LevelCoalescer::set_level(const Action& action) {
+void LevelCoalescer::set_level(const Action& action, LocalTime arrival) {
+  if (context_.now - arrival > kRetryTime) return context_.record_event("fader_level_dropped");
   for (auto& [older, time, sent] : pending_) {
     if (older.layer == action.layer) older.surfaces = older.surfaces - action.surfaces;
   }
   std::erase_if(pending_, [](const Level& older) { return older.action.surfaces.empty(); });
-  pending_.push_back({action, context_.now});
+  pending_.push_back({action, arrival});
 }
 
 std::optional<Request> LevelCoalescer::take_request() {

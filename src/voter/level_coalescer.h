@@ -13,7 +13,7 @@ class LevelCoalescer {
 
   explicit LevelCoalescer(NodeContext& context) : context_(context) {}
 
-  void set_level(const Action& action);
+  void set_level(const Action& action, LocalTime arrival);
   /// The next cue, if one is due.
   [[nodiscard]] std::optional<Request> take_request();
   /// Values that failed are sent again, but not for long: another voter may have set newer ones.

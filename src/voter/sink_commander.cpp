@@ -11,11 +11,12 @@ constexpr std::size_t kMaxQueueLength = 2 * kMaxSurfaceCount;
 
 }  // namespace
 
-void SinkCommander::submit_command(std::optional<AttemptId> attempt, SinkVerb verb, NodeId player) {
+void SinkCommander::submit_command(std::optional<AttemptId> attempt, SinkVerb verb,
+                                   LocalTime issued_at, NodeId player) {
   if (queue_.size() < kMaxQueueLength) {
     queue_.push_back({attempt,
-                      {verb, player, ++command_count_, clock_.get_show_time(context_.now)},
-                      context_.now + kRequestTimeout});
+                      {verb, player, ++command_count_, clock_.get_show_time(issued_at)},
+                      issued_at + kRequestTimeout});
   } else if (attempt) {
     replies_.push_back({*attempt, {ReplyStatus::kRefused, RefusalReason::kOverloaded}});
   }
@@ -38,7 +39,7 @@ void SinkCommander::observe_sink(Incarnation sink, const SinkStatus& status) {
   const bool restarted = std::exchange(sink_incarnation_, sink) != sink;
   const bool was_muted = std::exchange(sink_muted_, status.mute != MuteState::kOff);
   if (restarted && was_muted && !sink_muted_ && !status.presenting)
-    submit_command(std::nullopt, SinkVerb::kInheritMute);
+    submit_command(std::nullopt, SinkVerb::kInheritMute, context_.now);
   const auto generation = get_host_generation(sink);
   sink_generation_ = std::max(sink_generation_, generation);
   if (!sink_muted_ && generation == muted_generation_) mute_repeat_deadline_ = kDistantPast;
@@ -49,24 +50,29 @@ void SinkCommander::watch_panic(AttemptId attempt, LocalTime arrival) {
 }
 
 void SinkCommander::observe_answer(const AttemptReply& answer) {
-  if (panic_deadlines_.erase(answer.attempt) > 0 &&
-      answer.reply.status != ReplyStatus::kAcknowledged) {
-    panic_deadlines_[answer.attempt] = context_.now;
-  }
+  const auto panic = panic_deadlines_.find(answer.attempt);
+  if (panic == panic_deadlines_.end()) return;
+  panic->second = std::min(panic->second, context_.now);
+  if (answer.reply.status == ReplyStatus::kAcknowledged) panic_deadlines_.erase(panic);
 }
 
 void SinkCommander::poll() {
-  if (std::erase_if(panic_deadlines_,
-                    [&](const auto& entry) { return context_.check_deadline(entry.second); }) > 0) {
+  LocalTime mute_time = kDistantPast;
+  std::erase_if(panic_deadlines_, [&](const auto& entry) {
+    const bool expired = context_.check_deadline(entry.second);
+    if (expired) mute_time = std::max(mute_time, entry.second);
+    return expired;
+  });
+  if (mute_time != kDistantPast) {
     context_.record_event("panic_muted");
-    submit_command(std::nullopt, SinkVerb::kMute);
+    submit_command(std::nullopt, SinkVerb::kMute, mute_time);
   }
   // The sink that acknowledged the mute may already have been replaced.
   if (context_.now < mute_repeat_deadline_ &&
       context_.hosts.get_assignment(context_.rig.get_sink()).generation > muted_generation_) {
     context_.record_event("mute_repeated");
     mute_repeat_deadline_ = kDistantPast;
-    submit_command(std::nullopt, SinkVerb::kInheritMute);
+    submit_command(std::nullopt, SinkVerb::kInheritMute, context_.now);
   }
   while (!queue_.empty() && context_.check_deadline(queue_.front().deadline))
     finish_command({ReplyStatus::kUnconfirmed});

@@ -16,7 +16,8 @@ class SinkCommander {
                 std::vector<AttemptReply>& replies)
       : context_(context), clock_(clock), replies_(replies) {}
 
-  void submit_command(std::optional<AttemptId> attempt, SinkVerb verb, NodeId player = {});
+  void submit_command(std::optional<AttemptId> attempt, SinkVerb verb, LocalTime issued_at,
+                      NodeId player = {});
   void receive_reply(Incarnation sink, const SinkCommandReply& reply);
   /// Called with each status. Afterwards, replies from the hosts before `sink`'s are ignored.
   void observe_sink(Incarnation sink, const SinkStatus& status);

@@ -6,6 +6,7 @@ namespace cuelock {
 namespace {
 
 constexpr Duration kSinkStatusTimeout = 350ms;
+constexpr Duration kMaxLogAge = 100ms;
 constexpr std::int64_t kMaxSnapshotBacklog = 4096;
 constexpr Duration kSnapshotBatchInterval = 2ms;
 constexpr Duration kForcedRecoveryWindow = 5s;
@@ -58,6 +59,7 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
           },
           [&](const ClockReply& reply) { clock_.receive_reply(origin, reply); },
           [&](const auto&) {
+            raft_arrival_time_ = std::max(raft_arrival_time_, origin.arrival);
             raft_.receive_message(origin, message);
             drop_stale_sequencer();
           },
@@ -175,7 +177,7 @@ void Voter::poll_gateway() {
   auto requests =
       gateway_.poll({store_.get_term(),
                      std::min(raft_.get_commit_index(), ledger_.get_state().last_decision_index),
-                     get_unavailability(), !raft_.get_leader() || !log_.contains(release_)});
+                     get_unavailability(), is_log_stale(), ledger_.get_truncation_count()});
   auto answers = gateway_.take_replies();
   for (const auto& answer : answers) commander_.observe_answer(answer);
   if (const auto own = std::ranges::find(answers, LevelCoalescer::kAttempt, &AttemptReply::attempt);
@@ -246,6 +248,12 @@ bool Voter::is_sink_reachable() const {
 
 bool Voter::lacks_released_entries() const {
   return is_sink_reachable() && !log_.contains(sink_status_.release);
+}
+
+bool Voter::is_log_stale() const {
+  // After a pause, Raft takes the messages that waited in the socket for recent ones.
+  return !raft_.get_leader() || !log_.contains(release_) ||
+         (context_.rig.voter_count > 1 && context_.now - raft_arrival_time_ > kMaxLogAge);
 }
 
 RefusalReason Voter::get_unavailability() const {

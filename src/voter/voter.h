@@ -26,12 +26,12 @@ class Voter final : public Node {
   /// The reply follows within 2 s of `arrival`.
   void submit_request(AttemptId attempt, EncodedRequest request, LocalTime arrival);
   /// Sends a command to the sink, without the log. The reply is kAcknowledged when the sink has
-  /// executed it, and follows within 2 s.
-  void submit_sink_command(AttemptId attempt, SinkVerb verb, NodeId player = {}) {
-    commander_.submit_command(attempt, verb, player);
+  /// executed it, and follows within 2 s of `arrival`.
+  void submit_sink_command(AttemptId attempt, SinkVerb verb, NodeId player, LocalTime arrival) {
+    commander_.submit_command(attempt, verb, arrival, player);
   }
   /// Sets a fader, with no reply. `action` is a kLevel that has passed validate_actions.
-  void submit_level(const Action& action) { levels_.set_level(action); }
+  void submit_level(const Action& action, LocalTime arrival) { levels_.set_level(action, arrival); }
   /// `frame_start` is when `reading.timecode` began, as far as the reader can tell.
   void submit_timecode(TimecodeReading reading, LocalTime frame_start);
   [[nodiscard]] std::vector<AttemptReply> take_replies() { return std::exchange(replies_, {}); }
@@ -69,6 +69,7 @@ class Voter final : public Node {
 
   [[nodiscard]] bool is_sink_reachable() const;
   [[nodiscard]] bool lacks_released_entries() const;
+  [[nodiscard]] bool is_log_stale() const;
   [[nodiscard]] RefusalReason get_unavailability() const;
 
   NodeContext& context_;
@@ -98,6 +99,7 @@ class Voter final : public Node {
   LogIndex assigned_index_;
 
   bool ledger_postponed_ = false;
+  LocalTime raft_arrival_time_ = kDistantPast;
   LocalTime sink_status_time_ = kDistantPast;
   LocalTime next_fold_time_ = kDistantPast;
   LocalTime forced_until_ = kDistantPast;

@@ -42,7 +42,8 @@ CUELOCK_SCHEMA(AppendRequest, term, slice, commit_index, readmit_index, readmit_
 CUELOCK_SCHEMA(AppendReply, term, received_index, durable_index, resend_after, standing,
                sync_duration)
 CUELOCK_SCHEMA(Handover, term)
-CUELOCK_SCHEMA(ForwardedRequests, received_frame, scope, sizes, payloads)
+CUELOCK_SCHEMA(ForwardedRequests, received_frame, scope, sizes, payloads, last_sequence,
+               predecessor_sequence, sender, log_position)
 CUELOCK_SCHEMA(TimecodeReading, source, rank, timecode, rolling)
 CUELOCK_SCHEMA(TimecodeReport, reading, frame_start)
 CUELOCK_SCHEMA(Round, term, counter)

@@ -42,6 +42,10 @@ def test_a_restarted_voter_does_not_repeat_the_commands_in_a_file(start_controll
         with (cluster.directory / "commands.syx").open("ab") as file:
             file.write(encode_msc(GO, b"%d" % number))
         cluster.wait_for_playhead(number)
+        # The same file returns after the reader has missed it.
+        for source, target in (("commands.syx", "moved.syx"), ("moved.syx", "commands.syx")):
+            (cluster.directory / source).rename(cluster.directory / target)
+            cluster.wait_for_frame(cluster.get_status()["show_frame"] + 15)
         cluster.end_nodes(["voter-0"], signal.SIGTERM)
         cluster.start_nodes(["voter-0"])
         cluster.wait_for_redundancy()

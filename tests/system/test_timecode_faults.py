@@ -48,7 +48,7 @@ def start_load_with_readers(show, protocol):
     return paths
 
 
-@pytest.mark.parametrize("protocol", ["mtc"])
+@pytest.mark.parametrize("protocol", ENCODERS)
 def test_each_cue_runs_once_while_the_reader_fails(unstarted_show, scale, protocol):
     show, cluster = unstarted_show, unstarted_show.cluster
     frame_count = STREAM_FRAME_COUNT * scale.repeat_count

@@ -32,8 +32,8 @@ class ControlHubTest : public testing::Test {
 
 TEST_F(ControlHubTest, WakesTheProtocolThreadOncePerBatch) {
   submit_requests("foh", 200);
-  hub.submit_level({});
-  hub.submit_mute(true, [](const Reply&) {});
+  hub.submit_level({}, {});
+  hub.submit_sink_command(SinkVerb::kMute, {}, {}, [](const Reply&) {});
   const auto input = take_input();
   EXPECT_EQ(input.attempts.size() + input.levels.size() + input.sink_commands.size(), 202);
   EXPECT_EQ(wake_count, 1);

@@ -197,7 +197,7 @@ TEST_F(HttpServerTest, ResolvesTheSurfaceGroupsOfTheLoadedShow) {
   expect_acknowledgement(connection);
   connection.send_bytes(request);
   EXPECT_EQ(connection.read_response().status, 202);
-  EXPECT_EQ(wait_for_input().levels.at(0).surfaces,
+  EXPECT_EQ(wait_for_input().levels.at(0).action.surfaces,
             SurfaceSet({SurfaceId(0), SurfaceId(4), SurfaceId(5)}));
 }
 

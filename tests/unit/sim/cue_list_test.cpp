@@ -38,6 +38,34 @@ TEST_F(CueListTest, ChainRunsItsWaitsAndFollowsWithoutVotersAndDespiteAShowLoad)
               ElementsAre(frame + 10, frame + 13, frame + 33, frame + 40));
 }
 
+TEST_F(CueListTest, OperationsOfOneCommandRunInOrder) {
+  load_list(make_list(2));
+  auto request = make_transport(kGo);
+  std::get<TransportCommand>(request.command).operations.push_back({kPause});
+  ASSERT_THAT(send_request(request), is_on_time());
+  advance_time(200ms);
+  EXPECT_EQ(compute_playback().positions[0], 0);
+
+  const Action stop{.type = ActionType::kStop, .surfaces = {kSurface0}};
+  ASSERT_THAT(send_request(make_request(
+                  TransportCommand{{{.verb = kActions, .actions = {stop}}, {kGoto, "main", "2"}}})),
+              is_on_time());
+  advance_time(200ms);
+  EXPECT_NE(compute_playback().positions[0], kEmpty);
+}
+
+TEST_F(CueListTest, ResumedVoterDoesNotAnswerFromAnEndedPerformance) {
+  load_list(make_list(2));
+  const auto request = make_transport(kGo);
+  const auto voter = list_followers().front();
+  ASSERT_THAT(send_request(request, voter), is_on_time());
+  cluster_->get_host(voter).pause_process(800ms);
+  advance_time(20ms);  // Heartbeats queue in its socket.
+  isolate_nodes({voter});
+  ASSERT_THAT(send_transport(kStartPerformance), is_acknowledged());
+  EXPECT_THAT(send_request(request, voter), is_refused(RefusalReason::kNoQuorum));
+}
+
 TEST_F(CueListTest, FollowStartsWhenTheClipEndsAfterAPauseAndAForwardSeek) {
   const auto frame = start_follow();
   send_action({.type = ActionType::kPause});

@@ -58,6 +58,18 @@ TEST_F(LiveControlTest, PanicWithoutAQuorumMutesAfter100Ms) {
   EXPECT_TRUE(muted_);
 }
 
+TEST_F(LiveControlTest, MuteAndPanicThatWaitedInAPausedVoterDoNotUndoARestore) {
+  const auto voter = list_followers().front();
+  cluster_->get_host(voter).pause_process(1500ms);
+  cluster_->submit_sink_command(voter, {SinkVerb::kMute});
+  cluster_->submit_request(voter, make_transport(TransportVerb::kPanic));
+  advance_time(300ms);
+  const auto& restore = cluster_->submit_sink_command(get_leader(), {SinkVerb::kRestore});
+  advance_time(2s);
+  EXPECT_THAT(restore.reply.value(), is_acknowledged());
+  EXPECT_FALSE(muted_);
+}
+
 TEST_F(LiveControlTest, ManualTakeoverAndDrainLeaveNoBlank) {
   const auto primary = get_on_air_player(kSurface0);
   const auto standby = cluster_->get_rig().get_partner(primary);

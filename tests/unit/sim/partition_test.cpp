@@ -94,5 +94,23 @@ TEST_F(PartitionTest, PlayersHoldTheClockRateForFiveMinutesWithoutReplies) {
   EXPECT_EQ(blank_count_, 0);
 }
 
+TEST_F(PartitionTest, RequestsThroughOneVoterKeepTheirOrderDespiteLossAndAnElection) {
+  start_cluster();
+  const auto voter = list_followers().back();
+  cluster_->get_network().add_fault({voter}, voters_, {.loss_percent = 30});
+  std::vector<const Attempt*> attempts;
+  for (int index = 0; index < 200; ++index) {
+    if (index == 100) kill_nodes({get_leader()});
+    attempts.push_back(&cluster_->submit_request(voter, make_cue()));
+    advance_time(1ms);
+  }
+  LogIndex previous_index;
+  for (const auto* attempt : attempts) {
+    const auto reply = wait_for_reply(*attempt);
+    ASSERT_THAT(reply, is_acknowledged());
+    ASSERT_GT(reply.log_index, std::exchange(previous_index, reply.log_index));
+  }
+}
+
 }  // namespace
 }  // namespace cuelock::sim
