@@ -1,0 +1,80 @@
+"""A voter that resumes does not run the outdated OSC messages in its sockets."""
+
+import signal
+import socket
+import time
+from contextlib import contextmanager
+
+from harness.protocols import (
+    OscClient,
+    add_length_prefix,
+    encode_osc,
+    list_cue_numbers,
+    list_final_levels,
+)
+
+# Exceeds the 500 ms in which the GOs of a console group match.
+GO_AGE_S = 0.8
+# Exceeds the 2 s for which a voter retries a level.
+LEVEL_AGE_S = 2.3
+CONTROL_TABLE = 'consoles = {main = "127.0.0.101", backup = "127.0.0.102"}'
+SHOW_TEXT = """console_groups = [{name = "desk", consoles = ["main", "backup"]}]
+    lists = [{name = "main", cues = [{number = 1}, {number = 2}, {number = 3}, {number = 4}]}]"""
+
+
+@contextmanager
+def pause_voter(cluster, voter):
+    cluster.signal_nodes([voter], signal.SIGSTOP)
+    cluster.wait_for_status(lambda status: voter not in status["healthy_voters"], "the pause")
+    yield
+    cluster.signal_nodes([voter], signal.SIGCONT)
+    cluster.wait_for_redundancy()
+
+
+def select_follower(cluster):
+    """Excludes voter-0, which `wait_for_playhead` queries."""
+    return max(cluster.list_voters_leader_first()[1:])
+
+
+def connect_osc_tcp(cluster, voter, source_host):
+    client = OscClient(cluster.get_osc_address(voter), source_host, socket.SOCK_STREAM)
+    client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return client
+
+
+def test_paused_voter_does_not_repeat_grouped_gos_over_tcp(start_controlled_cluster):
+    cluster = start_controlled_cluster(CONTROL_TABLE, SHOW_TEXT, voter_count=3)
+    follower = select_follower(cluster)
+
+    def send_go(number, clients):
+        for client in clients:
+            client.sendall(add_length_prefix(encode_osc(f"/go/{number}")))
+        cluster.wait_for_playhead(number)
+
+    with (
+        connect_osc_tcp(cluster, "voter-0", "127.0.0.101") as main,
+        connect_osc_tcp(cluster, follower, "127.0.0.102") as backup,
+    ):
+        send_go(1, [main, backup])
+        with pause_voter(cluster, follower):
+            send_go(2, [main, backup])
+            time.sleep(GO_AGE_S)
+            # The kernel reports the receive time of this segment for both buffered GOs.
+            send_go(3, [main, backup])
+        send_go(4, [backup])
+    assert list_cue_numbers(cluster.finish_show()) == ["1", "2", "3", "4"]
+
+
+def test_old_level_of_a_resumed_voter_does_not_replace_a_newer_one(start_controlled_cluster):
+    cluster = start_controlled_cluster(voter_count=3)
+    follower = select_follower(cluster)
+    with cluster.connect_osc("voter-0") as main, cluster.connect_osc(follower) as backup:
+        with pause_voter(cluster, follower):
+            backup.send_message("/surface/all/layer/0/level", 0.0)
+            time.sleep(LEVEL_AGE_S / 2)
+            main.send_message("/surface/all/layer/0/level", 1.0)
+            time.sleep(LEVEL_AGE_S / 2)
+        # Layer 1 shows that the follower has read its socket and logs new levels.
+        backup.send_message("/surface/all/layer/1/level", 0.0)
+        backup.request_result("/resume")
+    assert list_final_levels(cluster.finish_show()) == {0: 1, 1: 0}
