@@ -59,7 +59,7 @@ auto get_appearance(const verify::ReferenceLayer& layer, ShowFrame frame) {
 
 }  // namespace
 
-std::size_t find_chain_end(const CueList& list, std::size_t cue_index) {
+std::size_t scan_to_chain_end(const CueList& list, std::size_t cue_index) {
   while (cue_index < list.cues.size()) {
     if (list.cues[cue_index++].continuation == Continuation::kNone) break;
   }
@@ -68,8 +68,8 @@ std::size_t find_chain_end(const CueList& list, std::size_t cue_index) {
 
 std::size_t find_previous_chain(const CueList& list, std::size_t cue_index) {
   std::size_t start_index = 0;
-  while (find_chain_end(list, start_index) < cue_index)
-    start_index = find_chain_end(list, start_index);
+  while (scan_to_chain_end(list, start_index) < cue_index)
+    start_index = scan_to_chain_end(list, start_index);
   return start_index;
 }
 
@@ -77,7 +77,8 @@ std::vector<Step> list_chain_steps(const CueList& list, std::size_t cue_index,
                                    const MediaSwitch& media) {
   std::vector<Step> steps;
   std::int64_t offset = 0;
-  for (const auto end_index = find_chain_end(list, cue_index); cue_index < end_index; ++cue_index) {
+  for (const auto end_index = scan_to_chain_end(list, cue_index); cue_index < end_index;
+       ++cue_index) {
     const ShowCue& cue = list.cues[cue_index];
     Step& step = steps.emplace_back(cue.number, offset + cue.pre_wait_frames, cue.actions);
     offset = step.offset_frames + get_nominal_delay(cue, media);

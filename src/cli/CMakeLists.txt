@@ -1,7 +1,6 @@
 cuelock_add_component(cli DEPENDS
   cuelock_deploy cuelock_rehearsal cuelock_report cuelock_staging CLI11::CLI11)
 # Each translation unit compiles all of CLI11, and no command is on a critical path.
-set_target_properties(cuelock_cli PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
 target_compile_options(cuelock_cli PUBLIC -O1)
 
 add_executable(cuelock main.cpp)

@@ -4,7 +4,6 @@
 #include "cli/commands.h"
 #include "cli/rehearsal_options.h"
 #include "cli/up_command.h"
-#include "rehearsal/errors.h"
 #include "rehearsal/harness/run_rehearsal.h"
 #include "rehearsal/scenarios/demo.h"
 #include "runtime/scheduling.h"

@@ -3,7 +3,7 @@
 namespace cuelock {
 namespace {
 
-constexpr Duration kProbeInterval = 20ms;
+constexpr Duration kStartProbeInterval = 20ms;
 /// How long to collect replies after the first. A marker already rules out a step back.
 constexpr Duration kMarkedCollectionTime = 5ms;
 constexpr Duration kCollectionTime = 100ms;
@@ -110,7 +110,7 @@ std::optional<ShowTime> ReferenceClock::choose_start_time() {
 }
 
 void ReferenceClock::probe_nodes() {
-  if (!context_.check_interval(next_probe_time_, kProbeInterval)) return;
+  if (!context_.check_interval(next_probe_time_, kStartProbeInterval)) return;
   for (const auto role : {Role::kVoter, Role::kPlayer}) {
     context_.multicast_message(context_.rig.list_nodes(role), ClockProbe{context_.now});
   }

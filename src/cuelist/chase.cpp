@@ -5,8 +5,6 @@
 namespace cuelock {
 namespace {
 
-using enum AnchorType;
-
 constexpr Duration kMinJump = 100ms;
 /// A source that stands this close to its rolling position has stopped, not located.
 constexpr Duration kMaxStopDistance = 300ms;
@@ -53,7 +51,7 @@ struct ListChase {
     const auto error = last && chasing
                            ? abs(origin - frame_rate.get_frame_start(last->origin_frame))
                            : Duration::max();
-    Anchor anchor{kStart,
+    Anchor anchor{AnchorType::kStart,
                   source.timecode.convert_label(list.timecode_rate),
                   ShowFrame(round_to_frames(origin.time_since_epoch(), frame_rate)),
                   get_offset(source.timecode),
@@ -61,7 +59,7 @@ struct ListChase {
                   inputs.show.get_index()};
     if (source.state == TimecodeState::kStopped) {
       if (last && !chasing && last->position == anchor.position) return std::nullopt;
-      anchor.type = error < kMaxStopDistance ? kStop : kLocate;
+      anchor.type = error < kMaxStopDistance ? AnchorType::kStop : AnchorType::kLocate;
       return anchor;
     }
     // The last anchor may have been up to a frame off before the source stepped.
@@ -79,7 +77,7 @@ struct ListChase {
     }
     if (!last || !chasing) return std::nullopt;
 
-    anchor.type = kUpdate;
+    anchor.type = AnchorType::kUpdate;
     const bool drifted =
         source.state == TimecodeState::kRolling && error >= frame_rate.get_period();
     if (!drifted) anchor.origin_frame = last->origin_frame;
@@ -105,11 +103,11 @@ struct ListChase {
   [[nodiscard]] ResolvedOperation make_operation(Anchor anchor) const {
     ResolvedOperation operation{TransportVerb::kAnchor, list.name};
     const auto first =
-        find_offset(schedule, anchor.first_offset + (anchor.type == kLocate ? 1 : 0));
-    if (anchor.type == kStart || anchor.type == kLocate)
+        find_offset(schedule, anchor.first_offset + (anchor.type == AnchorType::kLocate ? 1 : 0));
+    if (anchor.type == AnchorType::kStart || anchor.type == AnchorType::kLocate)
       operation.layers = compute_layers({schedule.begin(), first},
                                         inputs.show.get_played_layers(list, true), inputs.media);
-    if (anchor.type == kLocate) {
+    if (anchor.type == AnchorType::kLocate) {
       for (auto& restored : operation.layers)
         freeze_layer(restored.state, ShowFrame(anchor.first_offset));
     }
@@ -152,7 +150,7 @@ std::vector<ResolvedOperation> Chase::make_anchors(const TimecodeTracker& tracke
     if (list != nullptr &&
         tracker.get_estimate(list->timecode_source).state != TimecodeState::kLost)
       continue;
-    anchor->type = kStop;
+    anchor->type = AnchorType::kStop;
     operations.push_back({.verb = TransportVerb::kAnchor, .list = name, .anchor = anchor});
   }
   for (const auto& list : inputs.show.get_show().lists) {

@@ -1,2 +1,1 @@
 cuelock_add_component(deploy DEPENDS cuelock_client cuelock_consensus cuelock_maintenance)
-set_target_properties(cuelock_deploy PROPERTIES UNITY_BUILD ON)

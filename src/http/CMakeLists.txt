@@ -5,4 +5,3 @@ set(web_directory ${PROJECT_SOURCE_DIR}/web)
 file(GLOB web_files CONFIGURE_DEPENDS
   ${web_directory}/*.css ${web_directory}/*.html ${web_directory}/*.js ${web_directory}/*.svg)
 cuelock_embed_files(cuelock_http web_files.inc ${web_files})
-set_target_properties(http_test PROPERTIES UNITY_BUILD ON)

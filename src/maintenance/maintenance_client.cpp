@@ -14,7 +14,7 @@ namespace {
 /// Any one answer usually has every assignment, so a dead host is not worth a long wait.
 constexpr Duration kRefreshTimeout = 500ms;
 /// The sink of the largest rig probes its links for several seconds.
-constexpr Duration kReplyTimeout = 30s;
+constexpr Duration kMaintenanceReplyTimeout = 30s;
 
 }  // namespace
 
@@ -40,7 +40,8 @@ Result<Reply> MaintenanceClient::send_request(const MaintenanceRequest& request,
     SecureStream stream(std::move(connection), key_, Connection::Side::kClient, connect_timeout_);
     std::ignore = stream.receive_message(0);
     stream.send_message(encode_maintenance_message(request));
-    if constexpr (!std::is_same_v<Reply, EndpointState>) stream.set_timeout(kReplyTimeout);
+    if constexpr (!std::is_same_v<Reply, EndpointState>)
+      stream.set_timeout(kMaintenanceReplyTimeout);
     return receive(stream);
   } catch (const std::system_error& error) {
     return make_error("{} at {}:{}: {}", endpoint_.name, endpoint_.host,

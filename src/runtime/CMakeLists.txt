@@ -1,3 +1,2 @@
 cuelock_add_component(runtime
   DEPENDS cuelock_config cuelock_model cuelock_storage cuelock_system spdlog::spdlog)
-set_target_properties(runtime_test PROPERTIES UNITY_BUILD ON)

@@ -9,7 +9,7 @@
 namespace cuelock {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::uint64_t kMarkerFormatVersion = 1;
 constexpr std::uint64_t kNoSlot = 2;
 
 }  // namespace
@@ -28,9 +28,9 @@ MarkerFile::MarkerFile(const std::filesystem::path& path)
                     "another process runs this node and has locked " + path.string());
 
   // A new file has version 0. Losing the marker of an unknown version is as safe as a reboot.
-  if (content_->version != kFormatVersion) {
+  if (content_->version != kMarkerFormatVersion) {
     content_->active_slot = kNoSlot;
-    content_->version = kFormatVersion;
+    content_->version = kMarkerFormatVersion;
   }
 }
 

@@ -1,3 +1,2 @@
 cuelock_add_component(showfile DEPENDS cuelock_model cuelock_parsing)
 target_compile_definitions(showfile_test PRIVATE CUELOCK_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
-set_target_properties(cuelock_showfile PROPERTIES UNITY_BUILD ON)

@@ -1,2 +1,1 @@
 cuelock_add_component(staging DEPENDS cuelock_config cuelock_media cuelock_runtime)
-set_target_properties(cuelock_staging staging_test PROPERTIES UNITY_BUILD ON)

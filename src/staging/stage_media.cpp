@@ -20,12 +20,6 @@ namespace fs = std::filesystem;
 /// Faster than any disk: staging has no rate limit, but it pauses with the host's players.
 constexpr std::int64_t kStagingRate = 100'000 * kMegabyte;
 
-template <typename Value>
-Value get_or_throw(Result<Value> result) {
-  if (!result) throw std::runtime_error(result.error().message);
-  return *std::move(result);
-}
-
 /// Its functions throw std::runtime_error.
 class Stager {
  public:
@@ -54,7 +48,7 @@ class Stager {
     std::vector<Asset> catalogue;
     std::vector<Asset> newest;
     for (const MediaVersion version : list_media_versions(config_)) {
-      newest = get_or_throw(read_version_manifest(config_, version)).list_assets();
+      newest = unwrap_result(read_version_manifest(config_, version)).list_assets();
       if (newest.size() > catalogue.size()) catalogue = newest;
     }
     for (const auto& [name, frame_count] : newest) {
@@ -122,7 +116,7 @@ class Stager {
     const auto previous =
         versions.empty() ? nullptr
                          : open_media_version(config_, player, versions.back()).value_or(nullptr);
-    const auto target = get_or_throw(open_media_version(config_, player, version));
+    const auto target = unwrap_result(open_media_version(config_, player, version));
     FileInstaller installer(*target, previous.get(), result_.totals, [&](const Extent& extent) {
       begin_extent("Installing", target->get_layout(), extent);
     });

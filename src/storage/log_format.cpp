@@ -10,7 +10,7 @@ namespace cuelock {
 namespace {
 
 constexpr std::array<char, 4> kMagic{'C', 'U', 'E', 'L'};
-constexpr std::uint32_t kFormatVersion = 3;
+constexpr std::uint32_t kLogFormatVersion = 3;
 /// Each later version has only added fields and operations.
 constexpr std::uint32_t kOldestFormatVersion = 2;
 
@@ -53,7 +53,7 @@ struct RecordHeader {
 /// Completes `header`, of which the caller sets the links and flags. Adds no padding.
 std::string encode_record(RecordHeader& header, std::string_view body) {
   header.magic = kMagic;
-  header.format_version = kFormatVersion;
+  header.format_version = kLogFormatVersion;
   header.body_bytes = body.size();
   std::string record;
   record.reserve(round_up_to_block(sizeof header + body.size()));
@@ -99,10 +99,10 @@ Result<> replay_segment(const Segment& segment, StoredLog& stored,
     const auto address = stored.tail.get_address();
     const auto header = read_valid_header(bytes, address.offset);
     if (header && (header->format_version < kOldestFormatVersion ||
-                   header->format_version > kFormatVersion)) {
+                   header->format_version > kLogFormatVersion)) {
       return make_error(
           "log segment {} has format version {}; this program reads versions {} to {}",
-          segment.number, header->format_version, kOldestFormatVersion, kFormatVersion);
+          segment.number, header->format_version, kOldestFormatVersion, kLogFormatVersion);
     }
     const auto record = header ? decode_body(bytes, address.offset, *header) : std::nullopt;
     if (!header || !record || header->previous_hash != stored.tail.hash ||

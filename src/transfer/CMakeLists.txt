@@ -1,2 +1,1 @@
 cuelock_add_component(transfer DEPENDS cuelock_config cuelock_media TEST_DEPENDS cuelock_staging)
-set_target_properties(cuelock_transfer PROPERTIES UNITY_BUILD ON)

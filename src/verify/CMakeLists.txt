@@ -1,2 +1,1 @@
 cuelock_add_component(verify DEPENDS cuelock_api cuelock_runtime cuelock_storage)
-set_target_properties(cuelock_verify PROPERTIES UNITY_BUILD ON)

@@ -7,7 +7,6 @@
 
 #include "config/cluster_file.h"
 #include "config/manifest_file.h"
-#include "rehearsal/errors.h"
 #include "system/clock.h"
 #include "system/files.h"
 #include "system/system_call.h"

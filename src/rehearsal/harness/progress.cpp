@@ -5,7 +5,7 @@
 
 #include <csignal>
 
-#include "rehearsal/errors.h"
+#include "rehearsal/interruption.h"
 #include "system/clock.h"
 
 namespace cuelock {

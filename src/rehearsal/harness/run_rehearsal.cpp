@@ -2,8 +2,8 @@
 
 #include <cstdlib>
 
-#include "rehearsal/errors.h"
 #include "rehearsal/harness/cluster_setup.h"
+#include "rehearsal/interruption.h"
 #include "system/temporary_directory.h"
 
 namespace cuelock {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "rehearsal/errors.h"
+#include "rehearsal/interruption.h"
 #include "runtime/scheduling.h"
 #include "system/clock.h"
 

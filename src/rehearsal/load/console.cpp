@@ -15,7 +15,6 @@
 #include "api/request_json.h"
 #include "base/invariant.h"
 #include "client/cluster_client.h"
-#include "rehearsal/errors.h"
 #include "runtime/scheduling.h"
 #include "system/clock.h"
 #include "system/tcp_endpoint.h"

@@ -6,7 +6,6 @@
 #include <boost/beast/websocket/stream.hpp>
 
 #include "osc/osc_codec.h"
-#include "rehearsal/errors.h"
 #include "system/notifier.h"
 #include "system/tcp_endpoint.h"
 

@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "rehearsal/errors.h"
 #include "system/address.h"
 #include "system/clock.h"
 

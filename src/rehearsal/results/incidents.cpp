@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "rehearsal/errors.h"
 #include "verify/checks/stall_index.h"
 #include "verify/recording/cluster_files.h"
 

@@ -8,7 +8,6 @@
 #include <sstream>
 #include <thread>
 
-#include "rehearsal/errors.h"
 #include "runtime/child_process.h"
 #include "system/clock.h"
 #include "system/files.h"

@@ -6,7 +6,6 @@
 #include <future>
 #include <list>
 
-#include "rehearsal/errors.h"
 #include "rehearsal/harness/phase_comparison.h"
 #include "rehearsal/scenarios/scenario_scripts.h"
 #include "system/tcp_endpoint.h"

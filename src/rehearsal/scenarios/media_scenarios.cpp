@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "rehearsal/errors.h"
 #include "rehearsal/harness/cluster_setup.h"
 #include "rehearsal/harness/phase_comparison.h"
 #include "rehearsal/scenarios/scenario_scripts.h"

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "rehearsal/errors.h"
 #include "rehearsal/harness/cluster_setup.h"
 #include "rehearsal/load/workload.h"
 #include "runtime/scheduling.h"
@@ -29,7 +28,7 @@ constexpr std::int64_t kMinSongCount = 2;
 constexpr Duration kTimecodeSpacing = 10min;
 /// No cue is this close to either end of a song.
 constexpr Duration kRollMargin = 1s;
-constexpr Duration kCueInterval = 2s;
+constexpr Duration kSongCueInterval = 2s;
 
 std::int64_t get_first_frame(std::int64_t song_index) {
   return (song_index + 1) * kTimecodeSpacing / kFramePeriod;
@@ -53,7 +52,7 @@ SongPlan::SongPlan(const RehearsalOptions& options)
       interval(std::max(options.get_duration() / song_count, kMinSongInterval) / kFramePeriod *
                kFramePeriod),
       length(std::min(interval / 2, kMaxSongLength)) {
-  for (auto time = kRollMargin; time <= length - kRollMargin; time += kCueInterval) {
+  for (auto time = kRollMargin; time <= length - kRollMargin; time += kSongCueInterval) {
     trigger_frames.push_back(time / kFramePeriod);
   }
   const auto burst_size = static_cast<std::int64_t>(options.burst_size);

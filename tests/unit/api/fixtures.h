@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "api/name_index.h"
 #include "model/reply.h"
 #include "model/request.h"
 #include "model/status.h"
@@ -17,6 +18,9 @@ inline Rig make_control_rig() {
     rig.assets.push_back({fmt::format("asset-{}", index), 600});
   return rig;
 }
+
+inline const Rig kControlRig = make_control_rig();
+inline const NameIndex kControlNames(kControlRig);
 
 /// As an admitted voter reports it while voter-2 leads.
 inline ClusterStatus make_healthy_status(const Rig& rig) {

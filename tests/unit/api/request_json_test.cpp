@@ -14,11 +14,8 @@ namespace {
 using testing::HasSubstr;
 using testing::StartsWith;
 
-const Rig kRig = make_control_rig();
-const NameIndex kNames(kRig);
-
 Result<Request> parse_request(std::string_view text) {
-  return cuelock::parse_request(text, kNames);
+  return cuelock::parse_request(text, kControlNames);
 }
 
 /// Decodes `action` as the second action of a cue.
@@ -94,14 +91,14 @@ Request draw_request() {
 
 RC_GTEST_PROP(RequestJson, RoundTripsEveryValidRequest, ()) {
   const auto request = draw_request();
-  RC_ASSERT(parse_request(serialize(encode_request(request, kRig))) == request);
+  RC_ASSERT(parse_request(serialize(encode_request(request, kControlRig))) == request);
 }
 
 RC_GTEST_PROP(RequestJson, GivesAValidRequestOrAPrintableErrorForCorruptedText, ()) {
-  auto text = serialize(encode_request(draw_request(), kRig));
+  auto text = serialize(encode_request(draw_request(), kControlRig));
   text.at(draw_integer(std::ssize(text) - 1)) = static_cast<char>(draw_integer(255));
   if (const auto request = parse_request(text)) {
-    RC_ASSERT(validate_request(*request, kRig).has_value());
+    RC_ASSERT(validate_request(*request, kControlRig).has_value());
   } else {
     RC_ASSERT(parse_json(serialize(boost::json::string(request.error().message))).has_value());
   }
@@ -112,7 +109,7 @@ RC_GTEST_PROP(RequestJson, DecodesSurfacesInAnyOrderAndWithRepeats, ()) {
   boost::json::array names;
   for (auto count = draw_integer(80), index = draw_integer(47); count >= 0; --count) {
     expected.insert(SurfaceId(index));
-    names.emplace_back(kRig.surfaces.at(index).name);
+    names.emplace_back(kControlRig.surfaces.at(index).name);
     index = draw_integer(3) == 0 ? draw_integer(47) : (index + 1) % 48;
   }
   const boost::json::object action{{"layer", 0}, {"surfaces", names}, {"type", "stop"}};
@@ -120,7 +117,7 @@ RC_GTEST_PROP(RequestJson, DecodesSurfacesInAnyOrderAndWithRepeats, ()) {
 }
 
 RC_GTEST_PROP(RequestJson, RejectsEveryTruncatedRequest, ()) {
-  const auto text = serialize(encode_request(draw_request(), kRig));
+  const auto text = serialize(encode_request(draw_request(), kControlRig));
   const auto request = parse_request(text.substr(0, draw_integer(std::ssize(text) - 1)));
   RC_ASSERT(get_error_message(request).starts_with("invalid JSON at line 1"));
 }
@@ -147,7 +144,7 @@ TEST(RequestJson, DecodesTheDocumentedCue) {
 
 TEST(RequestJson, AcceptsAllSurfacesAndIntegralFractions) {
   const Action expected{.type = ActionType::kSeek,
-                        .surfaces = kRig.get_all_surfaces(),
+                        .surfaces = kControlRig.get_all_surfaces(),
                         .layer = 3,
                         .position_frames = 100};
   EXPECT_EQ(
@@ -164,14 +161,15 @@ TEST(RequestJson, RoundsOpacityHalvesUp) {
         R"({"type": "fade", "surfaces": "all", "layer": 0, "duration_frames": 1, "opacity": )" +
         text + "}");
     EXPECT_EQ(action.value().opacity, expected) << text;
-    EXPECT_EQ(encode_actions({{*action}}, kRig).at(0).at("opacity"), std::stod(text));
+    EXPECT_EQ(encode_actions({{*action}}, kControlRig).at(0).at("opacity"), std::stod(text));
   }
 }
 
 TEST(RequestJson, RoundTripsEveryOpacity) {
   for (std::int64_t opacity = 0; opacity <= kFullOpacity; ++opacity) {
     const Action action{.type = ActionType::kFade, .surfaces = {SurfaceId(0)}, .opacity = opacity};
-    ASSERT_EQ(parse_action(serialize(encode_actions({{action}}, kRig).at(0))), action) << opacity;
+    ASSERT_EQ(parse_action(serialize(encode_actions({{action}}, kControlRig).at(0))), action)
+        << opacity;
   }
 }
 
