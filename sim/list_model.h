@@ -10,7 +10,7 @@
 namespace cuelock::sim {
 
 /// The index after the last cue of the chain that runs from `cue_index`.
-[[nodiscard]] std::size_t find_chain_end(const CueList& list, std::size_t cue_index);
+[[nodiscard]] std::size_t scan_to_chain_end(const CueList& list, std::size_t cue_index);
 /// The first cue of the chain that has the cue before `cue_index`; 0 at the top.
 [[nodiscard]] std::size_t find_previous_chain(const CueList& list, std::size_t cue_index);
 

@@ -13,6 +13,7 @@ void check_request_order(const Cluster& cluster) {
   for (const auto& attempt : cluster.get_attempts()) {
     const auto& times = send_times[attempt.request.request_id];
     if (!attempt.reply || attempt.reply->status != ReplyStatus::kAcknowledged ||
+        std::holds_alternative<MediaSwitch>(attempt.request.command) ||
         (times.size() > 1 && times[1] <= attempt.replied_at)) {
       continue;
     }

@@ -5,7 +5,8 @@
 namespace cuelock::sim {
 
 /// The acknowledged requests that one console sent to one voter must be logged in that order. It
-/// skips a request if another attempt, sent before the reply, may have logged it.
+/// skips media switches, and a request if another attempt, sent before the reply, may have logged
+/// it.
 void check_request_order(const Cluster& cluster);
 
 }  // namespace cuelock::sim

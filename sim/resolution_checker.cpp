@@ -184,7 +184,7 @@ void ResolutionChecker::check_list_operation(const TransportOperation& operation
               resolved.steps);
   if (verb != kStart)
     set_playhead(list,
-                 fires || verb == kNextPlayhead ? find_chain_end(list, cue_index) : cue_index);
+                 fires || verb == kNextPlayhead ? scan_to_chain_end(list, cue_index) : cue_index);
 }
 
 void ResolutionChecker::check_anchor(const Anchor& anchor,

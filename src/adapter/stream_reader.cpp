@@ -97,9 +97,9 @@ int StreamReader::read_stream(const FileDescriptor& stream, bool is_regular_file
   // A stream has no arrival times. All that is known is that unread bytes are newer than this.
   auto empty_time = read_monotonic_clock();
   while (!stop_.is_requested()) {
-    const auto wait_end = read_monotonic_clock() + kReopenInterval;
     if (!stop_.wait_for_events(stream.get(), POLLIN, kReopenInterval)) {
-      empty_time = std::min(wait_end, read_monotonic_clock());
+      const auto now = read_monotonic_clock();
+      if (!stop_.wait_for_events(stream.get(), POLLIN, {})) empty_time = now;
       if (is_replaced_or_truncated(stream)) break;
       continue;
     }

@@ -3,7 +3,6 @@
 namespace cuelock {
 namespace {
 
-constexpr int kSettlingSampleCount = 8;
 constexpr Duration kSettlingProbeInterval = 20ms;
 /// A thousand players may wait for the sink to start.
 constexpr Duration kWaitingProbeInterval = 60ms;
@@ -13,10 +12,7 @@ constexpr int kUnansweredProbeLimit = 3;
 }  // namespace
 
 ClockFollower::ClockFollower(NodeContext& context, ClockBound stored_bound)
-    : context_(context),
-      bound_(stored_bound),
-      missing_sample_count_(kSettlingSampleCount),
-      last_sink_reply_time_(context.now) {}
+    : context_(context), bound_(stored_bound), last_sink_reply_time_(context.now) {}
 
 void ClockFollower::answer_probe(const Origin& origin, const ClockProbe& probe, Standing standing,
                                  bool recovery_forced) {

@@ -39,11 +39,13 @@ class ClockFollower {
   }
 
  private:
+  static constexpr int kSettlingSampleCount = 8;
+
   NodeContext& context_;
   ClockBound bound_;
   std::optional<ClockEstimator> estimate_;
   /// Probes are frequent until this many more samples have arrived.
-  int missing_sample_count_;
+  int missing_sample_count_ = kSettlingSampleCount;
   LocalTime last_probe_time_ = kDistantPast;
   LocalTime last_sink_reply_time_;
   std::size_t fallback_count_ = 0;

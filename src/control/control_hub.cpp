@@ -9,6 +9,7 @@
 
 #include "config/secrets.h"
 #include "control/background_thread.h"
+#include "control/stall_detector.h"
 
 namespace cuelock {
 namespace {
@@ -105,6 +106,7 @@ struct ControlHub::State {
 
   /// Declared first, because the handlers below may own sockets.
   boost::asio::io_context io_context{1};
+  StallDetector stall_detector{io_context};
   ControlHubOptions options;
   NameIndex names;
   std::shared_ptr<const Show> show = std::make_shared<const Show>();
@@ -189,6 +191,12 @@ void ControlHub::submit_sink_command(SinkVerb verb, NodeId player, LocalTime arr
 
 void ControlHub::submit_level(const Action& action, LocalTime arrival) {
   state_->stage_input().levels.push_back({action, arrival});
+}
+
+LocalTime ControlHub::get_stream_arrival(LocalTime arrival) {
+  // The sink lets no command expire.
+  if (node_ == rig_.get_sink()) return arrival;
+  return state_->stall_detector.precedes_stall_end(arrival) ? arrival - kRequestTimeout : arrival;
 }
 
 void ControlHub::submit_timecode(TimecodeReading reading, LocalTime frame_start) {

@@ -92,6 +92,9 @@ class ControlHub {
   void submit_sink_command(SinkVerb verb, NodeId player, LocalTime arrival, ReplyHandler on_reply);
   /// Sets a fader, with no reply. `action` is a kLevel that has passed validate_actions.
   void submit_level(const Action& action, LocalTime arrival);
+  /// TCP gives all messages of one read the `arrival` of the last. If they waited through a stall
+  /// of this thread, their age is unknown, and the result is a time at which they have expired.
+  [[nodiscard]] LocalTime get_stream_arrival(LocalTime arrival);
   /// `frame_start` is when `reading.timecode` began.
   void submit_timecode(TimecodeReading reading, LocalTime frame_start);
   void force_recovery();

@@ -12,10 +12,6 @@
 
 namespace cuelock {
 
-/// Commands of unknown age must not run after a longer stall. It is below the 500 ms in which a GO
-/// that another voter has also received counts as a duplicate.
-inline constexpr Duration kMaxInputStall = 450ms;
-
 struct ControlAttempt {
   AttemptId id;
   EncodedRequest request;

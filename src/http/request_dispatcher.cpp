@@ -173,7 +173,8 @@ void RequestDispatcher::submit_batch(const Route& route, RequestBatch batch, con
   for (std::size_t index = 0; index < batch.requests.size(); ++index) {
     if (auto& request = batch.requests[index]) {
       auto handler = PendingResponse::make_handler(response, index, request->request_id);
-      hub_.submit_request(*request, caller.arrival, std::move(handler), caller.connection_id);
+      hub_.submit_request(*request, hub_.get_stream_arrival(caller.arrival), std::move(handler),
+                          caller.connection_id);
     } else {
       auto version =
           route.endpoint == Endpoint::kMedia ? request.error().missing_version : std::nullopt;
@@ -194,13 +195,15 @@ void RequestDispatcher::submit_sink_command(const Route& route, JsonElement body
                    responder = std::move(responder)](const Reply& reply) {
     responder({get_http_status(reply), serialize(encode_sink_reply(verb, reply, hub_.get_rig()))});
   };
-  hub_.submit_sink_command(command->verb, command->player, caller.arrival, std::move(on_reply));
+  hub_.submit_sink_command(command->verb, command->player, hub_.get_stream_arrival(caller.arrival),
+                           std::move(on_reply));
 }
 
 HttpResponse RequestDispatcher::submit_levels(JsonElement body, const Caller& caller) {
   const auto actions = decode_levels(body, hub_.get_names());
   if (!actions) return make_invalid_response({actions.error()}, std::nullopt);
-  for (const auto& action : *actions) hub_.submit_level(action, caller.arrival);
+  for (const auto& action : *actions)
+    hub_.submit_level(action, hub_.get_stream_arrival(caller.arrival));
   return {202, kAcceptedBody};
 }
 

@@ -10,7 +10,6 @@
 namespace cuelock {
 namespace {
 
-constexpr std::int64_t kCalibrationPassCount = 128;
 constexpr std::size_t kCalibrationSampleCount = 9;
 constexpr std::array<char, kMediaFrameBytes> kBlackFrame{};
 
@@ -28,7 +27,7 @@ std::uint64_t mix_bytes(std::uint64_t state, std::string_view bytes) {
 
 }  // namespace
 
-SimulatedRenderer::SimulatedRenderer(Duration decode_time) : pass_count_(kCalibrationPassCount) {
+SimulatedRenderer::SimulatedRenderer(Duration decode_time) {
   std::array<Duration, kCalibrationSampleCount> samples{};
   for (Duration& sample : samples) {
     const Duration start = read_thread_cpu_time();

@@ -20,7 +20,8 @@ class SimulatedRenderer final : public Renderer {
   [[nodiscard]] std::uint64_t get_output() const { return output_; }
 
  private:
-  std::size_t pass_count_;
+  static constexpr std::int64_t kCalibrationPassCount = 128;
+  std::size_t pass_count_ = kCalibrationPassCount;
   volatile std::uint64_t output_ = 0;
 };
 

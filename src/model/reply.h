@@ -12,6 +12,10 @@ namespace cuelock {
 /// A voter answers within this time, which leaves some to deliver the reply within the documented 2
 /// s.
 inline constexpr Duration kRequestTimeout = 1900ms;
+/// Input that cannot be ordered by its arrival time is dropped after a longer stall of its voter.
+/// This is below the 500 ms in which a GO that another voter has also received counts as a
+/// duplicate.
+inline constexpr Duration kMaxInputStall = 450ms;
 
 enum class ReplyStatus : std::uint8_t { kUnconfirmed, kAcknowledged, kRefused };
 

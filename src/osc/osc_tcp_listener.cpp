@@ -30,7 +30,6 @@ struct OscTcpListener::Connection {
 OscTcpListener::OscTcpListener(AdapterContext& context, std::uint16_t port, PacketHandler on_packet)
     : context_(context),
       on_packet_(std::move(on_packet)),
-      stall_detector_(context.get_hub().get_io_context()),
       listener_(SOCK_STREAM, {context.get_address(), port}),
       watch_(context.get_hub(), listener_.get_descriptor(), [this] { accept_connection(); }) {}
 
@@ -74,11 +73,7 @@ void OscTcpListener::receive_packets(Connection& connection) {
   const auto input = connection.socket.receive_bytes(buffer);
   if (!input) return;
   connection.last_input_time = input->arrival;
-  // TCP gives all packets of a read the arrival time of the last. After a stall their age is
-  // unknown, so they count as expired.
-  const auto arrival = stall_detector_.precedes_stall_end(input->arrival)
-                           ? input->arrival - kRequestTimeout
-                           : input->arrival;
+  const auto arrival = context_.get_hub().get_stream_arrival(input->arrival);
   const auto result = connection.framer.read_packets(
       input->bytes, [&](std::string_view packet) { on_packet_(connection.peer, packet, arrival); });
   if (!result)

@@ -2,7 +2,6 @@
 
 #include "adapter/adapter_context.h"
 #include "adapter/read_watch.h"
-#include "adapter/stall_detector.h"
 
 namespace cuelock {
 
@@ -41,7 +40,6 @@ class OscTcpListener {
 
   AdapterContext& context_;
   PacketHandler on_packet_;
-  StallDetector stall_detector_;
   Socket listener_;
   ReadWatch watch_;
   std::uint64_t last_connection_id_ = 0;

@@ -94,10 +94,8 @@ void Sequencer::stamp_requests(const ForwardedRequests& requests, const StampInp
   for (const auto size : requests.sizes) {
     auto request = decode_request_bytes(payloads.substr(0, size));
     payloads.remove_prefix(size);
-    if (ledger_.find_record(hash_bytes_wide(request.request_id), requests.scope) == nullptr &&
-        !append_request(std::move(request), requests.received_frame, inputs)) {
-      return;
-    }
+    if (ledger_.find_record(hash_bytes_wide(request.request_id), requests.scope) == nullptr)
+      append_request(std::move(request), requests.received_frame, inputs);
   }
   for (auto& successors : reorder_buffer_.complete_requests(requests)) {
     queued_count_ += successors.sizes.size();
@@ -105,18 +103,18 @@ void Sequencer::stamp_requests(const ForwardedRequests& requests, const StampInp
   }
 }
 
-bool Sequencer::append_request(Request request, ShowFrame received_frame,
+void Sequencer::append_request(Request request, ShowFrame received_frame,
                                const StampInputs& inputs) {
   if (std::holds_alternative<ShowPart>(request.command))
     show_part_index_ = store_.get_log().get_last_index() + 1;
   auto operation = stamp_request(std::move(request), received_frame, inputs);
   const auto* refused = std::get_if<RefusedRequest>(&operation);
-  // A refusal is final, so it must not rest on reports that have merely not arrived yet.
+  // A refusal is final, so it must not rest on reports that have merely not arrived yet. Later
+  // requests do not wait for the switch.
   if (refused != nullptr && refused->refusal.reason == RefusalReason::kMediaMissing &&
       !media_table_.is_complete())
-    return false;
+    return;
   append_operation(std::move(operation));
-  return true;
 }
 
 void Sequencer::receive_report(NodeId sender, const ReleaseReport& report) {

@@ -42,8 +42,7 @@ class Sequencer {
   [[nodiscard]] bool is_batch_due(LogIndex commit_index);
   void stamp_batch();
   void stamp_requests(const ForwardedRequests& requests, const StampInputs& inputs);
-  /// Returns false if the request cannot be decided yet.
-  bool append_request(Request request, ShowFrame received_frame, const StampInputs& inputs);
+  void append_request(Request request, ShowFrame received_frame, const StampInputs& inputs);
   void start_round();
   void append_reschedule(Incarnation sink_incarnation);
   void append_outcome(Outcome outcome);
@@ -57,7 +56,7 @@ class Sequencer {
   const MediaTable& media_table_;
   SinkLink link_;
   Chase chase_;
-  ReorderBuffer reorder_buffer_;
+  ReorderBuffer reorder_buffer_{context_};
   /// The state of the current round, in the form in which the sink receives it.
   ReleaseRequest request_;
   LogIndex release_index_;

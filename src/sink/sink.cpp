@@ -98,6 +98,12 @@ void Sink::handle_command(const Origin& origin, const SinkCommand& command) {
   context_.send_message(origin.node, reply);
 }
 
+bool Sink::execute_local_command(SinkVerb verb, NodeId player, LocalTime arrival) {
+  return execute_command(
+      verb, player,
+      clock_.is_running() ? std::optional(clock_.to_show_time(arrival)) : std::nullopt);
+}
+
 bool Sink::execute_command(SinkVerb verb, NodeId player, std::optional<ShowTime> issued_at) {
   bool executed = true;
   if (verb == SinkVerb::kMute || verb == SinkVerb::kRestore) {

@@ -10,7 +10,7 @@ constexpr Duration kRetryTime = 2s;
 }  // namespace
 
 void LevelCoalescer::set_level(const Action& action, LocalTime arrival) {
-  if (context_.now - arrival > kRetryTime) return context_.record_event("fader_level_dropped");
+  if (context_.now - arrival > kMaxInputStall) return context_.record_event("fader_level_dropped");
   for (auto& [older, time, sent] : pending_) {
     if (older.layer == action.layer) older.surfaces = older.surfaces - action.surfaces;
   }

@@ -1,4 +1,5 @@
 #include "sim/scenario.h"
+#include "sim/triggers.h"
 
 namespace cuelock::sim {
 namespace {
@@ -110,6 +111,23 @@ TEST_F(PartitionTest, RequestsThroughOneVoterKeepTheirOrderDespiteLossAndAnElect
     ASSERT_THAT(reply, is_acknowledged());
     ASSERT_GT(reply.log_index, std::exchange(previous_index, reply.log_index));
   }
+}
+
+TEST_F(PartitionTest, RequestThatWaitedForALostPredecessorExpires) {
+  start_cluster();
+  const auto voter = list_followers().back();
+  const LinkFault loss{.loss_percent = 100, .filter = is_message<ForwardedRequests>};
+  cluster_->get_network().add_fault({voter}, voters_, loss, 1ms);
+  cluster_->submit_request(voter, make_cue());
+  advance_time(1ms);
+  const auto& disable =
+      cluster_->submit_request(voter, make_request(ServiceChange{kSurface0, false}));
+  advance_time(1ms);
+  cluster_->get_network().add_fault({voter}, voters_, loss, 3s);
+  EXPECT_EQ(wait_for_reply(disable).status, ReplyStatus::kUnconfirmed);
+  advance_time(3s);
+  EXPECT_THAT(send_request(make_cue(), voter), is_on_time());
+  EXPECT_TRUE(get_status(get_leader()).out_of_service.empty());
 }
 
 }  // namespace

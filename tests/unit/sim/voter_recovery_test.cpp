@@ -57,7 +57,7 @@ TEST_F(VoterRecoveryTest, ElectionSucceedsWhenEverySyncTakes100Ms) {
 }
 
 TEST_F(VoterRecoveryTest, DelayedRepliesOfAnEndedProcessDelayNoCue) {
-  start_cluster(make_rig(3, 1));
+  start_cluster(make_rig(5, 1));
   const auto voter = list_followers().front();
   const auto ended_incarnation = cluster_->get_host(voter).get_incarnation();
   const auto old_reply = std::make_shared<const Message>(
@@ -77,7 +77,7 @@ TEST_F(VoterRecoveryTest, DelayedRepliesOfAnEndedProcessDelayNoCue) {
   for (const auto* attempt : attempts) EXPECT_THAT(wait_for_reply(*attempt), is_on_time());
 
   // The running process counts again.
-  kill_nodes({list_followers().back()});
+  kill_nodes({list_followers()[1], list_followers()[2]});
   EXPECT_THAT(send_request(make_cue()), is_on_time());
 }
 

@@ -15,7 +15,8 @@ class StallDetector {
 
   [[nodiscard]] bool precedes_stall_end(LocalTime time) {
     take_sample();
-    return time <= stall_end_;
+    // Until a backlog has been read, new bytes can join it.
+    return time <= stall_end_ + kSampleInterval;
   }
 
  private:
