@@ -106,7 +106,8 @@ struct ControlHub::State {
 
   /// Declared first, because the handlers below may own sockets.
   boost::asio::io_context io_context{1};
-  StallDetector stall_detector{io_context};
+  /// Set on a voter with a control thread. The sink lets no command expire.
+  std::optional<StallDetector> stall_detector;
   ControlHubOptions options;
   NameIndex names;
   std::shared_ptr<const Show> show = std::make_shared<const Show>();
@@ -194,9 +195,12 @@ void ControlHub::submit_level(const Action& action, LocalTime arrival) {
 }
 
 LocalTime ControlHub::get_stream_arrival(LocalTime arrival) {
-  // The sink lets no command expire.
-  if (node_ == rig_.get_sink()) return arrival;
-  return state_->stall_detector.precedes_stall_end(arrival) ? arrival - kRequestTimeout : arrival;
+  auto& detector = state_->stall_detector;
+  return detector && detector->precedes_stall_end(arrival) ? arrival - kRequestTimeout : arrival;
+}
+
+void ControlHub::start_stall_detection() {
+  if (node_ != rig_.get_sink()) state_->stall_detector.emplace(state_->io_context);
 }
 
 void ControlHub::submit_timecode(TimecodeReading reading, LocalTime frame_start) {
@@ -261,8 +265,9 @@ void ControlHub::deliver_active_media(MediaSwitch media) {
 }
 
 ControlThread::ControlThread(ControlHub& hub)
-    : io_context_(hub.get_io_context()), thread_([this] {
+    : io_context_(hub.get_io_context()), thread_([this, &hub] {
         ::pthread_setname_np(::pthread_self(), "control");
+        hub.start_stall_detection();
         const auto work = boost::asio::make_work_guard(io_context_);
         io_context_.run();
       }) {}

@@ -95,6 +95,7 @@ class ControlHub {
   /// TCP gives all messages of one read the `arrival` of the last. If they waited through a stall
   /// of this thread, their age is unknown, and the result is a time at which they have expired.
   [[nodiscard]] LocalTime get_stream_arrival(LocalTime arrival);
+  void start_stall_detection();
   /// `frame_start` is when `reading.timecode` began.
   void submit_timecode(TimecodeReading reading, LocalTime frame_start);
   void force_recovery();

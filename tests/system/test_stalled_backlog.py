@@ -51,7 +51,7 @@ def test_old_mute_before_a_new_level_does_not_undo_a_restore(cluster):
             time.sleep(0.1)
             for command in ("mute", "restore"):
                 assert cluster.send_http_request("sink", "POST", f"/v1/{command}")[0] == 200
-            time.sleep(0.06)
+            time.sleep(GO_AGE_S)
             client.sendall(add_length_prefix(encode_osc("/surface/all/layer/0/level", 1.0)))
     cluster.wait_for_frame(cluster.get_status()["show_frame"] + 30)
     assert not cluster.get_status()["muted"]

@@ -40,7 +40,8 @@ class RequestScopes:
         send_times = [
             attempt.sent_at_ns
             for attempt in self._groups.get(request_id, [])
-            if not attempt.is_final or attempt.reply.get("log_index") == log_index
+            if not (attempt.is_final or attempt.status == "refused")
+            or attempt.reply.get("log_index") == log_index
         ]
         min_scope = max_scope = bisect_left(self._changes, (log_index,))
         while min_scope > 0:

@@ -61,15 +61,16 @@ def is_generated_line(line, command_indexes):
 
 def merge_operations(lines):
     """Returns one line per transport command in place of one per operation."""
-    merged_lines, operations = [], {}
+    merged_lines, commands = [], {}
     for line in lines:
         if "operations" not in line:
             merged_lines.append(line)
-        elif line["log_index"] in operations:
-            operations[line["log_index"]] += line["operations"]
-        else:
-            operations[line["log_index"]] = list(line["operations"])
-            merged_lines.append(line | {"operations": operations[line["log_index"]]})
+            continue
+        if line["log_index"] not in commands:
+            merged_lines.append(commands.setdefault(line["log_index"], line | {"operations": []}))
+        command, (operation,) = commands[line["log_index"]], line["operations"]
+        assert line == command | {"operations": [operation]}, "the lines of one command differ"
+        command["operations"].append(operation)
     return merged_lines
 
 
