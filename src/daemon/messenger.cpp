@@ -12,6 +12,8 @@ constexpr Duration kMaxReceiveDuration = 300us;
 /// Padding a message this long to a full datagram costs less than ending its batch.
 constexpr std::size_t kMinPaddedBytes = 512;
 constexpr int kDeferredRoutesPerCall = 8;
+/// An older message was meant for an earlier process. Its state would mislead the new one.
+constexpr Duration kMaxResendAge = 100ms;
 constexpr Duration kWarningInterval = 10s;
 
 }  // namespace
@@ -86,7 +88,7 @@ void Messenger::handle_datagram(Node& node, std::string_view datagram, LocalTime
     case kPeerRestarted:
       // Only once: two processes at one address would otherwise exchange handshakes without end.
       for (auto& route : routes_[sender.value]) {
-        transmit_messages(route);
+        if (arrival - route.flush_time < kMaxResendAge || route.is_queued) transmit_messages(route);
         route.messages.clear();
       }
       break;
@@ -112,6 +114,7 @@ void Messenger::send_messages() {
     auto& route = get_route(destination, delivery);
     if (!std::exchange(route.is_queued, true)) {
       route.messages.clear();
+      route.flush_time = context_.now;
       delivery == Delivery::kDeferred ? deferred_routes_.push_back(&route)
                                       : routes.push_back(&route);
     }

@@ -50,6 +50,7 @@ class Messenger {
     /// The messages of the last flush that had any for this route. They are sent again if the peer
     /// turns out to have restarted, which saves the protocol a timeout.
     std::vector<std::shared_ptr<const std::string>> messages;
+    LocalTime flush_time;
     bool is_queued = false;
   };
 
