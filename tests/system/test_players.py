@@ -1,6 +1,7 @@
 """Takeovers, dark surfaces and duplicate players."""
 
 import itertools
+import os
 import shutil
 import subprocess
 import time
@@ -111,6 +112,7 @@ def copy_cluster_for_spare(cluster, name, spare_directory):
     path.write_text(path.read_text().replace(f'"{host}"', f'"{SPARE_HOST}"'))
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="a user namespace may not rewrite IP addresses")
 def test_second_process_for_one_slot_runs_beside_the_first(show, tmp_path):
     """The export has no incarnations, so only `cuelock verify` sees if the two share an epoch."""
     cluster = show.cluster
