@@ -6,6 +6,7 @@ namespace cuelock {
 namespace {
 
 constexpr Duration kSinkStatusTimeout = 350ms;
+constexpr Duration kMaxStatusLead = 100ms;
 constexpr Duration kMaxLogAge = 100ms;
 constexpr std::int64_t kMaxSnapshotBacklog = 4096;
 constexpr Duration kSnapshotBatchInterval = 2ms;
@@ -91,7 +92,12 @@ void Voter::handle_release_report(const Origin& origin, const ReleaseReport& rep
 }
 
 void Voter::handle_sink_status(Incarnation sink, const SinkStatus& status) {
-  if (is_sink_reachable() && status.sent_at < sink_status_.sent_at) return;
+  // A delayed status from an ended sink is early or, if nobody learned of that sink's era, far
+  // ahead.
+  const auto time = clock_.get_show_time(context_.now).value_or(status.sent_at);
+  if (is_sink_reachable() &&
+      (status.sent_at < sink_status_.sent_at || status.sent_at > time + kMaxStatusLead))
+    return;
   commander_.observe_sink(sink, status);
   sink_status_ = status;
   sink_status_time_ = context_.now;

@@ -277,6 +277,17 @@ TEST_F(RegressionTest, RebootedSinkInheritsNoTimeFarBelowTheLimitOfAVoter) {
   EXPECT_GT(last_tick_, cluster_->get_rig().frame_rate.get_frame_at(reply.bound.limit));
 }
 
+TEST_F(RegressionTest, DelayedStatusFromALostEraDoesNotHideTheRunningSink) {
+  start_cluster();
+  const auto time = cluster_->get_time();
+  const auto status = std::make_shared<const Message>(SinkStatus{
+      .surfaces = std::vector<SurfaceStatus>(2), .sent_at = cluster_->get_show_time(time + 5min)});
+  cluster_->get_host(get_leader())
+      .enqueue_message(time, sink_, Incarnation(1), status, Delivery::kUrgent);
+  advance_time(200ms);
+  EXPECT_TRUE(get_status(get_leader()).ready);
+}
+
 TEST_F(RegressionTest, RestartedSinkIsNotReadyBeforeEverySurfaceWasPresented) {
   start_cluster();
   kill_nodes({sink_});
