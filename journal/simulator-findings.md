@@ -204,18 +204,35 @@ Seeds 7,200,000 to 7,399,999 found the rest:
   from the sink and never fetched. The second attempt replaced that rule, and the seed passes: a player
   is no source for 250 ms if its last answer to a fetch ended below the restored release. This trusts
   the position that the player reports. The scenario fails with the original check and requires a
-  picture 250 ms after the voter returns, but does not cut the partner off; only the seed covers that.
+  picture 250 ms after the voter returns. It runs with and without the partner cut off.
 - **Still looser than the promises.** An unserved player may be blank for up to 500 ms after a source
   returns, and any fault on the link to that source excuses it. A restore that only a replaced sink
   acknowledged permits unmuted ticks on the new one until the next command.
 
-## Open
+## A reply from an ended process
 
-- **Seed 8215248** fails `check_commit_index`: the leader sends a commit index of 451 at 5.264050 s,
-  although entry 452 is synced on its disk and the second follower's reply arrived 0.17 ms earlier.
-  It is the only failure in 15,285 seeds from 8200000; the 100,000 from 8100000 pass. The cause is not
-  established. Two candidates: the check counts a sync or a reply that the leader has not processed
-  yet, or the leader rightly does not count voter-3, whose disk was replaced a second earlier.
+Seed 8215248, one of 15,285, failed `check_commit_index`: the leader had not committed an entry 0.17 ms
+after a majority reported it. Both first guesses were wrong: that the leader had not processed a reply
+yet, and that it rightly ignored a voter with a replaced disk. The trace hid the cause, because it
+printed only the first arrival of each message. A duplicate from voter-3's previous process, delayed by
+over 1.5 s, arrived in that very poll. Incarnations are unordered, so the leader took it for a restart
+and forgot that voter's progress until its next reply, at most one heartbeat later.
+
+| Option | Verdict |
+| --- | --- |
+| The leader ignores incarnations that it has replaced | If the old process is first heard after the new one, the live voter is shut out for the term. |
+| The check pauses until the last duplicate has arrived | It would be off for up to 2 s after each reordering fault. |
+| The check follows the replies as delivered | Chosen. A review found that it catches `commit_only_newest` on 15 of 100 seeds, as before. |
+
+Traces now have `stale_delivery` lines. The first regression scenario had 3 voters and passed with the
+old check too; it needs 5.
+
+## A status from a lost era
+
+Seed 9152188, the only failure in the 100,000 from 9100000. A paused sink's status arrived 2.2 s late, after
+its disk was erased and its era forgotten. Voters order statuses by show time, so it hid the running
+sink's statuses until it timed out, and the voter reported `ready=false`. While the sink is reachable, a voter
+now also ignores a status that is more than 100 ms ahead of its own clock. Ignoring one is as safe as losing it.
 
 ## Known limits
 
