@@ -234,6 +234,24 @@ its disk was erased and its era forgotten. Voters order statuses by show time, s
 sink's statuses until it timed out, and the voter reported `ready=false`. While the sink is reachable, a voter
 now also ignores a status that is more than 100 ms ahead of its own clock. Ignoring one is as safe as losing it.
 
+## A restarted leader stopped the chase
+
+A leader that had run for less than 3 timecode frames took its source for lost and logged a stop anchor, so
+cues ran late. It now waits for the 2 s of freewheel. No seed reports this, because timecode is not checked
+after a fault. It was a wrong guess about the first open failure below, and a scenario then confirmed it
+as a separate defect.
+
+## Open
+
+Both forms of `test_lists_under_mixed_faults_and_loss --full` failed in one run of 48 surfaces on 8 cores.
+Their small forms pass.
+
+- `steady_chase`: at the end of a 30 s loss of the quorum, the leader logged a stop anchor, and a start anchor 40
+  frames later. Three timecode cues were skipped and two ran late. That leader had not just restarted. The test's
+  sender omits frames when it is late and does not record them, so it is unknown whether timecode arrived.
+- `interrupted_chase`: 4 blanks and one tick 17 ms late, outside measured stalls. The probe does not see
+  contention between the nodes, which is the suspected cause.
+
 ## Known limits
 
 - If the voters and the sink's disk all lose the last release, a sink that has resumed from the

@@ -147,9 +147,7 @@ std::vector<ResolvedOperation> Chase::make_anchors(const TimecodeTracker& tracke
     auto anchor = state.anchor;
     if (!anchor || !anchor->is_rolling()) continue;
     const auto* list = inputs.show.find_list(name);
-    if (list != nullptr &&
-        tracker.get_estimate(list->timecode_source).state != TimecodeState::kLost)
-      continue;
+    if (list != nullptr && !tracker.is_lost(list->timecode_source)) continue;
     anchor->type = AnchorType::kStop;
     operations.push_back({.verb = TransportVerb::kAnchor, .list = name, .anchor = anchor});
   }

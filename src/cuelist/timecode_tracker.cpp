@@ -110,6 +110,11 @@ TimecodeEstimate TimecodeTracker::get_estimate(const std::string& source) const 
   return estimate;
 }
 
+bool TimecodeTracker::is_lost(const std::string& source) const {
+  return context_.now - start_time_ >= kFreewheelTime &&
+         get_estimate(source).state == TimecodeState::kLost;
+}
+
 std::vector<TimecodeStatus> TimecodeTracker::list_statuses() const {
   std::vector<TimecodeStatus> statuses;
   for (const auto& [source, readers] : sources_) {

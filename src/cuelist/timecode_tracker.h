@@ -55,6 +55,8 @@ class TimecodeTracker {
   /// A position that stands still is reported as kLost unless it is recent: this voter may have
   /// missed a later one.
   [[nodiscard]] TimecodeEstimate get_estimate(const std::string& source) const;
+  /// False while this voter has run too briefly to tell a lost source from one it has yet to hear.
+  [[nodiscard]] bool is_lost(const std::string& source) const;
   [[nodiscard]] std::vector<TimecodeStatus> list_statuses() const;
 
  private:
@@ -71,6 +73,7 @@ class TimecodeTracker {
   [[nodiscard]] TimecodeState get_state(const Reader& reader) const;
 
   const NodeContext& context_;
+  LocalTime start_time_ = context_.now;
   std::map<std::string, ReadersByRank> sources_;
 };
 

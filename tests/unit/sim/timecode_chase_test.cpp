@@ -56,6 +56,19 @@ TEST_F(TimecodeChaseTest, TwoHundredCuesInOneSecondAreExactAlthoughTheLeaderAndI
   EXPECT_EQ(blank_count_, 0);
 }
 
+TEST_F(TimecodeChaseTest, RestartedLeaderDoesNotStopTheChaseBeforeItCanHaveHeardTheSource) {
+  load_song(60, 60);
+  const auto origin = roll_from(0);
+  advance_time(1500ms);
+  kill_nodes(voters_);
+  start_nodes(voters_);
+  advance_time(3s);
+  const auto frames = compute_playback().cue_frames;
+  ASSERT_EQ(frames.size(), 60);
+  for (std::int64_t index = 0; index < 60; ++index)
+    EXPECT_EQ(frames[index] - origin, 2 * (30 + index));
+}
+
 TEST_F(TimecodeChaseTest, JumpGivesThePlayedStateWithoutFiringAndABackwardJumpRearms) {
   load_song(3, 180);
   auto origin = roll_from(120);
