@@ -1,7 +1,5 @@
 #include "verify/recording/media_digests.h"
 
-#include <bit>
-
 #include "base/hash.h"
 #include "config/media_versions.h"
 
@@ -11,9 +9,8 @@ VersionDigests::VersionDigests(const ClusterConfig& config, Manifest manifest)
     : config_(config),
       manifest_(std::move(manifest)),
       players_(config.rig.list_nodes(Role::kPlayer)),
-      layout_(manifest_) {
-  cache_.resize(std::min(std::bit_ceil(layout_.count_chunks()), kMaxCachedChunkCount));
-}
+      layout_(manifest_),
+      cache_(layout_.count_extents()) {}
 
 std::uint64_t VersionDigests::get_digest(MediaPosition position) {
   if (position.asset.value >= manifest_.assets.size() ||
@@ -23,16 +20,43 @@ std::uint64_t VersionDigests::get_digest(MediaPosition position) {
     return 0;
   }
   const auto [chunk, offset] = manifest_.locate_frame(position);
-  const auto table_index = layout_.get_table_index(chunk);
-  CachedChunk& cached = cache_[table_index & (cache_.size() - 1)];
-  if (cached.table_index != table_index && !error_) {
-    cached.table_index = table_index;
-    load_chunk(chunk, cached);
-  }
-  return cached.digests[offset / kMediaFrameBytes];
+  const auto extent_index = layout_.get_extent_index(chunk);
+  if (!cache_[extent_index]) load_extent(extent_index);
+  CachedExtent& cached = *cache_[extent_index];
+  const auto chunk_index = chunk.index % kChunksPerExtent;
+  if (!cached.hashed_chunks[chunk_index]) load_chunk(chunk, cached);
+  return cached.digests[chunk_index][offset / kMediaFrameBytes];
 }
 
-void VersionDigests::load_chunk(ChunkId chunk, CachedChunk& cached) {
+void VersionDigests::CachedExtent::hash_chunk(std::size_t chunk_index, std::string_view bytes) {
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kMediaFrameBytes) {
+    const auto frame = bytes.substr(offset, kMediaFrameBytes);
+    digests[chunk_index][offset / kMediaFrameBytes] =
+        frame.size() == kMediaFrameBytes
+            ? hash_bytes(frame)
+            : hash_bytes(std::string(frame).append(kMediaFrameBytes - frame.size(), '\0'));
+  }
+  hashed_chunks.set(chunk_index);
+}
+
+void VersionDigests::load_extent(std::size_t extent_index) {
+  eviction_queue_.push_back(extent_index);
+  if (eviction_queue_.size() > kMaxCachedExtentCount) {
+    cache_[eviction_queue_.front()].reset();
+    eviction_queue_.pop_front();
+  }
+  cache_[extent_index] = std::make_unique<CachedExtent>();
+  if (!open_reader()) return;
+  const Extent extent = layout_.get_extent(extent_index);
+  const ChunkMask damage = reader_->check_extent(extent, extent_buffer_);
+  const std::string_view bytes(extent_buffer_.get_bytes(extent).data(), extent.size);
+  for (std::size_t index = 0; index < extent.count_chunks(); ++index) {
+    if (!damage[index])
+      cache_[extent_index]->hash_chunk(index, bytes.substr(index * kChunkBytes, kChunkBytes));
+  }
+}
+
+void VersionDigests::load_chunk(ChunkId chunk, CachedExtent& cached) {
   auto result = read_from_current_player(chunk);
   for (std::size_t attempt = 1; !result && attempt < players_.size(); ++attempt) {
     player_index_ = (player_index_ + 1) % players_.size();
@@ -43,19 +67,17 @@ void VersionDigests::load_chunk(ChunkId chunk, CachedChunk& cached) {
     error_ = Error{"no player has a valid copy of presented media: " + result.error().message};
     return;
   }
-  const std::string_view bytes(buffer_->data(), buffer_->size());
-  for (std::size_t frame = 0; frame < kFramesPerChunk; ++frame) {
-    cached.digests[frame] = hash_bytes(bytes.substr(frame * kMediaFrameBytes, kMediaFrameBytes));
-  }
+  cached.hash_chunk(chunk.index % kChunksPerExtent, {buffer_->data(), buffer_->size()});
+}
+
+Result<> VersionDigests::open_reader() {
+  if (reader_) return {};
+  return open_media_version(config_, players_[player_index_], manifest_.compute_version())
+      .map([&](std::unique_ptr<ChunkReader>&& reader) { reader_ = std::move(reader); });
 }
 
 Result<> VersionDigests::read_from_current_player(ChunkId chunk) {
-  if (!reader_) {
-    auto reader = open_media_version(config_, players_[player_index_], manifest_.compute_version());
-    if (!reader) return tl::unexpected(reader.error());
-    reader_ = std::move(*reader);
-  }
-  return reader_->read_chunk(chunk, *buffer_);
+  return open_reader().and_then([&] { return reader_->read_chunk(chunk, *buffer_); });
 }
 
 std::uint64_t MediaDigests::get_digest(MediaPosition position) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -23,15 +24,22 @@ class VersionDigests {
   [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
 
  private:
-  /// 34 MiB of digests for 16 GiB of media.
-  static constexpr std::uint64_t kMaxCachedChunkCount = std::uint64_t{1} << 18U;
+  /// 96 MiB of digests for 48 GiB of media.
+  static constexpr std::size_t kMaxCachedExtentCount = 12'288;
 
-  struct CachedChunk {
-    std::uint64_t table_index = UINT64_MAX;
-    std::array<std::uint64_t, kFramesPerChunk> digests{};
+  struct CachedExtent {
+    ChunkMask hashed_chunks;
+    std::array<std::array<std::uint64_t, kFramesPerChunk>, kChunksPerExtent> digests{};
+
+    /// A short last frame is padded with zeros.
+    void hash_chunk(std::size_t chunk_index, std::string_view bytes);
   };
 
-  void load_chunk(ChunkId chunk, CachedChunk& cached);
+  /// Hashes the chunks that are valid in the current player's copy.
+  void load_extent(std::size_t extent_index);
+  /// Tries the copy of every player.
+  void load_chunk(ChunkId chunk, CachedExtent& cached);
+  [[nodiscard]] Result<> open_reader();
   [[nodiscard]] Result<> read_from_current_player(ChunkId chunk);
 
   const ClusterConfig& config_;
@@ -40,8 +48,10 @@ class VersionDigests {
   std::size_t player_index_ = 0;
   std::unique_ptr<ChunkReader> reader_;
   std::unique_ptr<ChunkBuffer> buffer_ = std::make_unique<ChunkBuffer>();
+  ExtentBuffer extent_buffer_;
   ChunkLayout layout_;
-  std::vector<CachedChunk> cache_;  ///< Direct-mapped; its size is a power of two.
+  std::vector<std::unique_ptr<CachedExtent>> cache_;  ///< By extent index.
+  std::deque<std::size_t> eviction_queue_;
   std::optional<Error> error_;
 };
 
