@@ -170,11 +170,11 @@ void RequestDispatcher::submit_batch(const Route& route, RequestBatch batch, con
   }
   if (batch.requests.empty()) return responder({200, "[]"});
   const auto response = responses_.emplace(responses_.end(), *this, std::move(responder), batch);
+  const auto arrival = hub_.get_stream_arrival(caller.arrival);
   for (std::size_t index = 0; index < batch.requests.size(); ++index) {
     if (auto& request = batch.requests[index]) {
       auto handler = PendingResponse::make_handler(response, index, request->request_id);
-      hub_.submit_request(*request, hub_.get_stream_arrival(caller.arrival), std::move(handler),
-                          caller.connection_id);
+      hub_.submit_request(*request, arrival, std::move(handler), caller.connection_id);
     } else {
       auto version =
           route.endpoint == Endpoint::kMedia ? request.error().missing_version : std::nullopt;
@@ -202,8 +202,8 @@ void RequestDispatcher::submit_sink_command(const Route& route, JsonElement body
 HttpResponse RequestDispatcher::submit_levels(JsonElement body, const Caller& caller) {
   const auto actions = decode_levels(body, hub_.get_names());
   if (!actions) return make_invalid_response({actions.error()}, std::nullopt);
-  for (const auto& action : *actions)
-    hub_.submit_level(action, hub_.get_stream_arrival(caller.arrival));
+  const auto arrival = hub_.get_stream_arrival(caller.arrival);
+  for (const auto& action : *actions) hub_.submit_level(action, arrival);
   return {202, kAcceptedBody};
 }
 

@@ -52,18 +52,20 @@ void SinkCommander::watch_panic(AttemptId attempt, LocalTime arrival) {
 void SinkCommander::observe_answer(const AttemptReply& answer) {
   const auto panic = panic_deadlines_.find(answer.attempt);
   if (panic == panic_deadlines_.end()) return;
-  panic->second = std::min(panic->second, context_.now);
-  if (answer.reply.status == ReplyStatus::kAcknowledged) panic_deadlines_.erase(panic);
+  if (answer.reply.status == ReplyStatus::kAcknowledged) {
+    panic_deadlines_.erase(panic);
+  } else {
+    panic->second = std::min(panic->second, context_.now);
+  }
 }
 
 void SinkCommander::poll() {
   LocalTime mute_time = kDistantPast;
-  std::erase_if(panic_deadlines_, [&](const auto& entry) {
-    const bool expired = context_.check_deadline(entry.second);
-    if (expired) mute_time = std::max(mute_time, entry.second);
-    return expired;
-  });
+  for (const auto& [attempt, deadline] : panic_deadlines_) {
+    if (context_.check_deadline(deadline)) mute_time = std::max(mute_time, deadline);
+  }
   if (mute_time != kDistantPast) {
+    std::erase_if(panic_deadlines_, [&](const auto& entry) { return entry.second <= mute_time; });
     context_.record_event("panic_muted");
     submit_command(std::nullopt, SinkVerb::kMute, mute_time);
   }
