@@ -12,6 +12,7 @@ constexpr Duration kMaxSyncDuration = 2ms;
 constexpr std::size_t kSectorBytes = 512;
 /// A segment has 1, 2, 4 and so on up to 32 blocks.
 constexpr std::size_t kSegmentSizeCount = 6;
+constexpr std::size_t kPagesPerSegment = 32;
 constexpr Duration kMaxCompactionDuration = 1s;
 
 }  // namespace
@@ -23,6 +24,7 @@ SimulatedDisk::SimulatedDisk(Scheduler& scheduler, Random& random, std::string f
       completion_handler_(std::move(completion_handler)),
       max_sync_duration_(random.draw_duration(kMinSyncDuration, kMaxSyncDuration)),
       segment_bytes_(kDiskBlockBytes << random.draw_index(kSegmentSizeCount)),
+      page_store_(segment_bytes_ / kPagesPerSegment),
       synced_segments_(std::move(first_segment)) {
   load_synced_log();
 }
@@ -109,6 +111,7 @@ void SimulatedDisk::load_synced_log() {
 }
 
 void SimulatedDisk::handle_process_exit() {
+  page_store_ = MemoryPageStore(page_store_.page_bytes);
   if (write_state_ == WriteState::kInProgress) {
     auto& write = unsynced_writes_.back();
     if (std::exchange(write.orphans_later_segments, false) && random_.draw_chance(50)) {

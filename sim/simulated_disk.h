@@ -9,6 +9,7 @@
 #include "sim/random.h"
 #include "sim/scheduler.h"
 #include "storage/log_format.h"
+#include "storage/memory_page_store.h"
 #include "storage/memory_segments.h"
 
 namespace cuelock::sim {
@@ -27,6 +28,7 @@ class SimulatedDisk final : public Disk {
   [[nodiscard]] WriteState get_write_state() const override { return write_state_; }
   [[nodiscard]] std::optional<Marker> read_marker() override { return marker_; }
   void write_marker(const std::optional<Marker>& marker) override { marker_ = marker; }
+  [[nodiscard]] MemoryPageStore& get_page_store() override { return page_store_; }
 
   /// The write in progress is dropped, or stays in the cache: readable, but not yet durable.
   void handle_process_exit();
@@ -62,6 +64,7 @@ class SimulatedDisk final : public Disk {
   std::function<void()> completion_handler_;
   Duration max_sync_duration_;
   std::uint64_t segment_bytes_;
+  MemoryPageStore page_store_;
 
   MemorySegments synced_segments_;
   StoredLog synced_log_;

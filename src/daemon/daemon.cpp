@@ -37,11 +37,13 @@ void prefault_heap() {
   // NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet.
   ::mallopt(M_MMAP_THRESHOLD, 2 * kPrefaultBytes);
   ::mallopt(M_TRIM_THRESHOLD, 4 * kPrefaultBytes);
-  // NOLINTEND(concurrency-mt-unsafe)
   const std::unique_ptr<void, decltype(&std::free)> block(
       std::aligned_alloc(kHugePageBytes, kPrefaultBytes), &std::free);
   for (const int advice : {MADV_HUGEPAGE, MADV_POPULATE_WRITE})
     ::madvise(block.get(), kPrefaultBytes, advice);
+  // From now on a large buffer, such as a log segment, returns to the system when it is freed.
+  ::mallopt(M_MMAP_THRESHOLD, kHugePageBytes);
+  // NOLINTEND(concurrency-mt-unsafe)
 }
 
 void log_resource_usage(LocalTime start_time, Duration decode_cpu_time) {

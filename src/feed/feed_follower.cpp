@@ -60,12 +60,12 @@ void FeedFollower::receive_update(NodeId source, const FeedUpdate& update, LogPo
 
 void FeedFollower::merge_update(NodeId source, const FeedUpdate& update, LogPosition release) {
   const auto previous_last = log_.get_last_position();
-  if (contradicts_snapshot(update, release)) log_ = {};
+  if (contradicts_snapshot(update, release)) log_.reset_base();
   if (can_merge(update, release)) log_.merge_slice(update.slice);
   if (!log_.contains(previous_last)) context_.record_event("feed_suffix_replaced");
   if (!log_.contains(snapshots_.get_read_position())) {
     // A new generation has replaced released entries.
-    if (log_.get_base() != LogPosition()) log_ = {};
+    if (log_.get_base() != LogPosition()) log_.reset_base();
     snapshots_.install_snapshot(std::nullopt);
   }
   fetcher_.observe_update(source, update, log_.get_last_position() != previous_last);
@@ -79,7 +79,7 @@ void FeedFollower::receive_snapshot(const Snapshot& snapshot, LogPosition releas
     if (!backfill_) backfill_.emplace(context_, log_);
     backfill_->set_target(snapshot.position.index);
   }
-  log_ = Log(snapshot.position);
+  log_.reset_base(snapshot.position);
   snapshots_.install_snapshot(snapshot);
 }
 
@@ -95,7 +95,8 @@ void FeedFollower::poll(LogPosition release) {
 void FeedFollower::compact_log(LogPosition release) {
   if (!log_.contains(release)) return;
   for (int count = 0; count < kMaxBatchesPerTick; ++count) {
-    if (!snapshots_.fold_batch(release.index)) break;
+    const auto readable_index = log_.prefetch_entries(snapshots_.get_read_position().index);
+    if (!snapshots_.fold_batch(release.index, readable_index)) break;
   }
   if (is_sink()) return;
   log_.discard_through(snapshots_.get_position().index -

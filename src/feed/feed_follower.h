@@ -6,7 +6,7 @@
 
 namespace cuelock {
 
-/// The in-memory snapshot and log of a player or the sink. Its suffix may be uncommitted.
+/// The snapshot and log of a player or the sink. Its suffix may be uncommitted.
 class FeedFollower {
  public:
   FeedFollower(NodeContext& context, Log initial_log);

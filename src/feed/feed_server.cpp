@@ -44,9 +44,16 @@ void FeedServer::serve_fetch(NodeId requester, const FetchRequest& request, LogP
   const auto previous_count = std::ssize(context_.outbox);
   after = send_snapshot(requester, after);
   if (after < std::max(log_.get_base().index, partial_index)) return;
+  // A voter may wait for its disk, but the sink may not. The requester asks again.
+  const auto last =
+      context_.id == context_.rig.get_sink() ? log_.prefetch_entries(after) : target.index;
+  if (last == after && after < target.index) {
+    context_.record_event("fetch_waits_for_spill_file");
+    return;
+  }
   if (context_.rig.get_role(context_.id) == Role::kPlayer ||
       context_.rig.get_role(requester) == Role::kPlayer) {
-    const auto& projector = get_projector(after);
+    const auto& projector = get_projector(after, last);
     send_projection(context_, requester, projector, target, release);
     reserved_until += kEntryInterval * (projector.get_last().index - after);
   } else {
@@ -55,11 +62,11 @@ void FeedServer::serve_fetch(NodeId requester, const FetchRequest& request, LogP
   reserved_until += kMessageInterval * (std::ssize(context_.outbox) - previous_count);
 }
 
-const LogProjector& FeedServer::get_projector(LogIndex after) {
+const LogProjector& FeedServer::get_projector(LogIndex after, LogIndex last) {
   if (projector_ && projector_->get_previous() == log_.get_position(after) &&
       projector_->get_last().index > after && log_.can_attach(projector_->get_last()))
     return *projector_;
-  const auto& projector = projector_.emplace(context_.rig, log_, after, log_.get_last_index());
+  const auto& projector = projector_.emplace(context_.rig, log_, after, last);
   busy_until_ += kDecodingInterval * (projector.get_last().index - after);
   return projector;
 }

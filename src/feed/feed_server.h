@@ -23,7 +23,7 @@ class FeedServer {
   LogIndex send_snapshot(NodeId requester, LogIndex after);
 
   /// Players that have missed a push all ask for the same range, so the last one is kept.
-  const LogProjector& get_projector(LogIndex after);
+  const LogProjector& get_projector(LogIndex after, LogIndex last);
 
   NodeContext& context_;
   const Log& log_;

@@ -1,7 +1,7 @@
 #pragma once
 
-// The storage that a host supplies to a voter or the sink. Only the reads may block, and they are
-// called only from constructors.
+// The storage that a host supplies to a voter or the sink. Reading a segment may block, and only
+// constructors do it.
 
 #include <array>
 #include <cstdint>
@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "model/page_store.h"
 
 namespace cuelock {
 
@@ -59,7 +60,7 @@ struct LogWrite {
 /// of the process, is lost in a reboot, and is never rolled back with the disk.
 using Marker = std::array<std::uint64_t, 3>;
 
-/// The log segments and the marker of a voter or the sink.
+/// The log segments, the marker and the spilled history of a voter or the sink.
 class Disk : public SegmentReader {
  public:
   enum class WriteState : std::uint8_t { kSynced, kInProgress, kFailed };
@@ -76,6 +77,8 @@ class Disk : public SegmentReader {
   [[nodiscard]] virtual std::optional<Marker> read_marker() = 0;
   /// Replaces or removes the marker, atomically with respect to a kill of the process.
   virtual void write_marker(const std::optional<Marker>& marker) = 0;
+
+  [[nodiscard]] virtual PageStore& get_page_store() = 0;
 };
 
 }  // namespace cuelock

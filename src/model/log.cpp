@@ -8,7 +8,29 @@ namespace {
 /// An upper bound on the encoding of an entry's fields other than the payload.
 constexpr std::size_t kEntryOverheadBytes = 10;
 
+struct SpilledEntryHeader {
+  ShowFrame cue_frame;
+  std::int64_t timed = 0;
+};
+
 }  // namespace
+
+LogEntry Log::get_entry(LogIndex index) const {
+  if (index > get_last_spilled_index()) return get_resident_entry(index);
+  auto [header, payload] = spilled_.read_element<SpilledEntryHeader>(index - base_.index - 1);
+  return {get_spilled_term(index), header.timed != 0, std::move(payload), header.cue_frame};
+}
+
+Term Log::get_spilled_term(LogIndex index) const {
+  CUELOCK_INVARIANT(index >= base_.index);
+  const auto next = std::ranges::upper_bound(term_starts_, index, {}, &LogPosition::index);
+  return next == term_starts_.begin() ? base_.term : std::prev(next)->term;
+}
+
+LogIndex Log::prefetch_entries(LogIndex after) const {
+  const auto end = spilled_.prefetch_elements(after - base_.index);
+  return end < spilled_.size() ? base_.index + end : get_last_index();
+}
 
 std::optional<LogPosition> Log::find_last_timed(LogIndex after, LogIndex last) const {
   for (auto index = last; index > after; index = index - 1) {
@@ -19,8 +41,10 @@ std::optional<LogPosition> Log::find_last_timed(LogIndex after, LogIndex last) c
 
 LogSlice Log::copy_slice(LogIndex after, LogIndex last) const {
   CUELOCK_INVARIANT(after <= last && last <= get_last_index());
-  return {get_position(after),
-          {entries_.begin() + (after - base_.index), entries_.begin() + (last - base_.index)}};
+  LogSlice slice{get_position(after)};
+  slice.entries.reserve(last - after);
+  while (after < last) slice.entries.push_back(get_entry(++after));
+  return slice;
 }
 
 std::vector<LogSlice> Log::copy_batch(LogIndex after, LogIndex last) const {
@@ -45,7 +69,7 @@ std::optional<LogIndex> Log::find_conflict(const LogSlice& slice) const {
   auto index = slice.previous.index;
   for (const auto& entry : slice.entries) {
     if (++index > get_last_index()) break;
-    if (get_entry(index).term != entry.term) return index;
+    if (get_position(index).term != entry.term) return index;
   }
   return std::nullopt;
 }
@@ -53,16 +77,38 @@ std::optional<LogIndex> Log::find_conflict(const LogSlice& slice) const {
 void Log::discard_through(LogIndex index) {
   const auto discarded_count = index - base_.index;
   if (discarded_count <= 0) return;
+  CUELOCK_INVARIANT(spilled_.size() == 0);
   base_ = get_position(index);
-  entries_.erase(entries_.begin(), entries_.begin() + discarded_count);
+  resident_.erase(resident_.begin(), resident_.begin() + discarded_count);
+}
+
+void Log::reset_base(LogPosition base) {
+  truncate_after(base_.index);
+  base_ = base;
+}
+
+void Log::append_entry(LogEntry entry) {
+  resident_.push_back(std::move(entry));
+  if (resident_.size() <= resident_count_) return;
+  const auto& oldest = resident_.front();
+  if (term_starts_.empty() || term_starts_.back().term != oldest.term)
+    term_starts_.push_back({oldest.term, get_last_spilled_index() + 1});
+  spilled_.append_element(SpilledEntryHeader{oldest.cue_frame, oldest.timed ? 1 : 0},
+                          oldest.payload.get_view());
+  resident_.pop_front();
+}
+
+void Log::truncate_after(LogIndex last) {
+  spilled_.truncate_elements(last - base_.index);
+  while (!term_starts_.empty() && term_starts_.back().index > last) term_starts_.pop_back();
+  resident_.resize(static_cast<std::size_t>(last - get_last_spilled_index()));
 }
 
 void Log::merge_slice(const LogSlice& slice) {
   CUELOCK_INVARIANT(can_attach(slice.previous));
   if (const auto conflict = find_conflict(slice)) truncate_after(*conflict - 1);
-  if (const auto missing_count = slice.get_last_index() - get_last_index(); missing_count > 0) {
-    entries_.insert(entries_.end(), slice.entries.end() - missing_count, slice.entries.end());
-  }
+  while (get_last_index() < slice.get_last_index())
+    append_entry(slice.entries[get_last_index() - slice.previous.index]);
 }
 
 }  // namespace cuelock

@@ -8,6 +8,7 @@
 
 #include "base/shared_bytes.h"
 #include "base/types.h"
+#include "model/spilled_sequence.h"
 
 namespace cuelock {
 
@@ -48,15 +49,20 @@ class Log {
  public:
   Log() = default;
   explicit Log(LogPosition base) : base_(base) {}
+  /// Spills all but the last `resident_count` entries to `store`. Positions stay in memory, but
+  /// reading a spilled entry may wait for the disk or throw; see `prefetch_entries`.
+  Log(PageStore& store, std::size_t resident_count)
+      : spilled_(store), resident_count_(resident_count) {}
 
   [[nodiscard]] LogPosition get_base() const { return base_; }
-  [[nodiscard]] LogIndex get_last_index() const { return base_.index + std::ssize(entries_); }
-  [[nodiscard]] LogPosition get_last_position() const { return get_position(get_last_index()); }
-  [[nodiscard]] const LogEntry& get_entry(LogIndex index) const {
-    return entries_.at(static_cast<std::size_t>(index - base_.index - 1));
+  [[nodiscard]] LogIndex get_last_index() const {
+    return get_last_spilled_index() + std::ssize(resident_);
   }
+  [[nodiscard]] LogPosition get_last_position() const { return get_position(get_last_index()); }
+  [[nodiscard]] LogEntry get_entry(LogIndex index) const;
   [[nodiscard]] LogPosition get_position(LogIndex index) const {
-    return index == base_.index ? base_ : LogPosition{get_entry(index).term, index};
+    const bool is_resident = index > get_last_spilled_index();
+    return {is_resident ? get_resident_entry(index).term : get_spilled_term(index), index};
   }
   /// Whether `position` is the base or an entry.
   [[nodiscard]] bool can_attach(LogPosition position) const {
@@ -68,6 +74,9 @@ class Log {
     return position.index < base_.index ? position < base_ : can_attach(position);
   }
 
+  /// Starts loading the spilled entries that follow `after`. Returns the last index up to which
+  /// they can be read at once. If that exceeds `after`, it covers one `copy_batch`.
+  [[nodiscard]] LogIndex prefetch_entries(LogIndex after) const;
   /// The last timed entry in (`after`, `last`].
   [[nodiscard]] std::optional<LogPosition> find_last_timed(LogIndex after, LogIndex last) const;
   /// The entries in (`after`, `last`].
@@ -81,16 +90,27 @@ class Log {
   /// Removes the suffix that conflicts with `slice` and appends the missing entries. Requires
   /// `can_attach(slice.previous)`.
   void merge_slice(const LogSlice& slice);
-  void append_entry(LogEntry entry) { entries_.push_back(std::move(entry)); }
-  void truncate_after(LogIndex last) {
-    entries_.resize(static_cast<std::size_t>(last - base_.index));
-  }
-  /// Moves the base forward to `index`.
+  void append_entry(LogEntry entry);
+  void truncate_after(LogIndex last);
+  /// Moves the base forward to `index`. Requires a log that does not spill.
   void discard_through(LogIndex index);
+  /// Removes every entry.
+  void reset_base(LogPosition base = {});
 
  private:
+  [[nodiscard]] LogIndex get_last_spilled_index() const { return base_.index + spilled_.size(); }
+  [[nodiscard]] const LogEntry& get_resident_entry(LogIndex index) const {
+    return resident_.at(static_cast<std::size_t>(index - get_last_spilled_index() - 1));
+  }
+  /// `index` may be that of the base.
+  [[nodiscard]] Term get_spilled_term(LogIndex index) const;
+
   LogPosition base_;
-  std::deque<LogEntry> entries_;
+  SpilledSequence spilled_;
+  /// The first spilled entry of each term.
+  std::vector<LogPosition> term_starts_;
+  std::size_t resident_count_ = SIZE_MAX;
+  std::deque<LogEntry> resident_;
 };
 
 /// Payload bytes that fit one 1,500-byte packet beside the headers of any message.

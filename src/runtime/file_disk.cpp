@@ -23,6 +23,7 @@ FileDisk::FileDisk(const std::filesystem::path& data_directory,
       segment_bytes_(segment_bytes),
       on_write_done_(std::move(on_write_done)),
       marker_(marker_path),
+      spill_file_(data_directory),
       writer_([this] { run_writer(); }) {
   compactor_.post_task([] { set_thread_priority(Priority::kNormal); });
 }

@@ -12,6 +12,7 @@
 #include "runtime/marker_file.h"
 #include "runtime/preallocated_file.h"
 #include "runtime/segment_directory.h"
+#include "runtime/spill_file.h"
 #include "storage/log_format.h"
 #include "system/worker_thread.h"
 
@@ -43,6 +44,8 @@ class FileDisk final : public Disk {
   [[nodiscard]] std::optional<Marker> read_marker() override { return marker_.read_marker(); }
   void write_marker(const std::optional<Marker>& marker) override { marker_.write_marker(marker); }
 
+  [[nodiscard]] PageStore& get_page_store() override { return spill_file_; }
+
  private:
   struct OpenSegments {
     SegmentNumber current_number;
@@ -66,6 +69,7 @@ class FileDisk final : public Disk {
   const std::uint64_t segment_bytes_;
   const std::function<void()> on_write_done_;
   MarkerFile marker_;
+  SpillFile spill_file_;
   std::atomic<WriteState> state_ = WriteState::kSynced;
   /// Written once, before the state becomes kFailed.
   std::string failure_message_;

@@ -32,8 +32,8 @@ MediaVersion LedgerState::get_previous_media_version() const {
   return previous;
 }
 
-Ledger::Ledger(NodeContext& context, const Log& log)
-    : context_(context), log_(log), state_(context.rig) {
+Ledger::Ledger(NodeContext& context, const Log& log, PageStore& store)
+    : context_(context), log_(log), state_(context.rig), requests_(store) {
   follow_log();
 }
 
@@ -68,6 +68,7 @@ void Ledger::restore_checkpoint() {
   position_ = checkpoints_.empty() ? LogPosition() : checkpoints_.back().position;
   state_ = checkpoints_.empty() ? LedgerState(context_.rig) : checkpoints_.back().state;
   requests_.truncate_after(position_.index);
+  spill_end_ = std::min(spill_end_, position_.index);
   for (const auto& undecided : state_.undecided) {
     undecided.record->decision_index = {};
     undecided.record->set_reply(read_request(undecided), ReplyStatus::kUnconfirmed);
@@ -78,7 +79,11 @@ void Ledger::apply_appended(Operation operation) {
   position_ = log_.get_position(position_.index + 1);
   std::visit([this](auto& alternative) { apply_operation(alternative); }, operation);
   state_.shows.expire_load(position_.index);
+  add_checkpoint();
+  requests_.spill_records(spill_end_);
+}
 
+void Ledger::add_checkpoint() {
   const auto checkpoint_index =
       checkpoints_.empty() ? LogIndex() : checkpoints_.back().position.index;
   if (position_.index - checkpoint_index <
@@ -87,6 +92,13 @@ void Ledger::apply_appended(Operation operation) {
     return;
   checkpoints_.push_back({position_, state_});
   if (checkpoints_.size() > kCheckpointCount) checkpoints_.pop_front();
+  const auto& [position, state] = checkpoints_.front();
+  spill_end_ = state.undecided.empty() ? position.index : state.undecided.front().index;
+}
+
+void Ledger::set_last_go() {
+  state_.last_go = requests_.size() - 1;
+  state_.last_go_index = position_.index;
 }
 
 void Ledger::decide_request(RequestRecord& record, const StampedRequest& stamped,
@@ -114,7 +126,7 @@ void Ledger::apply_operation(StampedRequest& stamped) {
   if (stamped.resolution) {
     apply_resolution(state_.transport, stamped);
     state_.go_filter.add_original(position_.index, stamped);
-    if (has_verb(request, fires_cue)) state_.last_go = &record;
+    if (has_verb(request, fires_cue)) set_last_go();
     if (has_verb(request, [](TransportVerb verb) { return verb >= TransportVerb::kPause; }))
       state_.last_chase_input_index = position_.index;
   }
@@ -142,7 +154,7 @@ void Ledger::apply_operation(const RefusedRequest& refused) {
   if (refused.refusal.reason == RefusalReason::kDuplicateGo) {
     state_.go_filter.add_duplicate(refused.stamped);
   } else if (has_verb(refused.stamped.request, fires_cue)) {
-    state_.last_go = &record;
+    set_last_go();
   }
 }
 

@@ -54,15 +54,12 @@ struct LedgerState {
   TransportState transport;
   GoFilter go_filter;
   /// The last GO that was not a duplicate.
-  const RequestRecord* last_go = nullptr;
+  std::optional<RecordNumber> last_go;
+  LogIndex last_go_index;
   std::int64_t request_scope = 0;
   /// The last media switch, anchor, or command that starts or stops the timecode chase.
   LogIndex last_chase_input_index;
   LoggedAssignments hosts;
-
-  [[nodiscard]] LogIndex get_last_go_index() const {
-    return last_go != nullptr ? last_go->log_index : LogIndex();
-  }
 
   [[nodiscard]] const MediaSwitch& get_media() const { return media_switches.rbegin()->second; }
   /// The last version other than the active one, or 0.
@@ -73,7 +70,7 @@ struct LedgerState {
 /// which is why each gives the same answer to a request.
 class Ledger {
  public:
-  Ledger(NodeContext& context, const Log& log);
+  Ledger(NodeContext& context, const Log& log, PageStore& store);
 
   /// Reads new entries. If a suffix was replaced, it first returns to a checkpoint before it.
   void follow_log();
@@ -88,7 +85,8 @@ class Ledger {
   [[nodiscard]] std::int64_t get_truncation_count() const { return truncation_count_; }
   [[nodiscard]] const LedgerState& get_state() const { return state_; }
   [[nodiscard]] const RequestTable& get_requests() const { return requests_; }
-  /// The record of a request that reached a voter in `scope`, if the log has it.
+  /// The record of a request that reached a voter in `scope`, if the log has it. It is valid until
+  /// the next lookup.
   [[nodiscard]] const RequestRecord* find_record(const WideHash& id_hash, std::int64_t scope) const;
   [[nodiscard]] StampedRequest read_request(const UndecidedRequest& undecided) const;
   [[nodiscard]] ShowInputs get_show_inputs() const {
@@ -102,6 +100,9 @@ class Ledger {
   };
 
   void restore_checkpoint();
+  void add_checkpoint();
+  /// The last record is a GO.
+  void set_last_go();
   void apply_operation(StampedRequest& stamped);
   void apply_operation(const RefusedRequest& refused);
   void apply_operation(const Reschedule& reschedule);
@@ -123,6 +124,8 @@ class Ledger {
   LedgerState state_;
   RequestTable requests_;
   std::deque<Checkpoint> checkpoints_;
+  /// No checkpoint can change a record below this index.
+  LogIndex spill_end_;
 };
 
 }  // namespace cuelock

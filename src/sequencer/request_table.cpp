@@ -1,7 +1,21 @@
 #include "sequencer/request_table.h"
 
+#include "base/invariant.h"
+#include "wire/operation_codec.h"
+
 namespace cuelock {
 namespace {
+
+/// More than one, so that spilling outpaces a log that has only requests.
+constexpr int kSpillBatchSize = 2;
+
+/// The body is the encoded Reply.
+struct SpilledRecordHeader {
+  WideHash key{};
+  std::uint64_t fingerprint = 0;
+  LogIndex decision_index;
+  std::int64_t is_cue = 0;
+};
 
 WideHash make_key(const WideHash& id_hash, std::int64_t scope) {
   return {id_hash.front() + scope, id_hash.back()};
@@ -32,6 +46,16 @@ void RequestRecord::set_reply(const StampedRequest& stamped, ReplyStatus status,
   }
 }
 
+void RequestRecord::set_reply(Reply reply) {
+  log_index = reply.log_index;
+  status_ = reply.status;
+  reason_ = reply.reason;
+  received_frame_ = reply.received_frame;
+  requested_frame_ = reply.requested_frame;
+  assigned_frame_ = reply.assigned_frame;
+  details_ = std::make_unique<Reply>(std::move(reply));
+}
+
 Reply RequestRecord::get_reply() const {
   auto reply = details_ ? *details_ : Reply();
   reply.status = status_;
@@ -50,25 +74,71 @@ RequestRecord& RequestTable::add_record(LogIndex index, const StampedRequest& st
   record.is_cue = std::holds_alternative<Cue>(stamped.request.command);
   const auto& key = keys_.emplace_back(
       make_key(hash_bytes_wide(stamped.request.request_id), stamped.request_scope));
-  shards_[key.back() % kShardCount][key] = &record;
+  shards_[get_shard_index(key)].resident[key] = &record;
   return record;
+}
+
+void RequestTable::spill_records(LogIndex end) {
+  for (int count = 0;
+       count < kSpillBatchSize && !records_.empty() && records_.front().log_index < end; ++count) {
+    const auto& record = records_.front();
+    const auto& key = keys_.front();
+    auto& shard = shards_[get_shard_index(key)];
+    // The leader's own requests have no id, so a later record may have taken the key.
+    if (const auto found = shard.resident.find(key);
+        found != shard.resident.end() && found->second == &record) {
+      CUELOCK_INVARIANT(spilled_.size() < UINT32_MAX);
+      shard.resident.erase(found);
+      shard.spilled_numbers[find_tag(key)] = static_cast<std::uint32_t>(spilled_.size());
+    }
+    spilled_.append_element(
+        SpilledRecordHeader{key, record.fingerprint, record.decision_index, record.is_cue ? 1 : 0},
+        encode_reply(record.get_reply()));
+    records_.pop_front();
+    keys_.pop_front();
+  }
 }
 
 void RequestTable::truncate_after(LogIndex last) {
   for (; !records_.empty() && records_.back().log_index > last; records_.pop_back()) {
-    shards_[keys_.back().back() % kShardCount].erase(keys_.back());
+    shards_[get_shard_index(keys_.back())].resident.erase(keys_.back());
     keys_.pop_back();
   }
+  if (last != LogIndex()) return;
+  spilled_.truncate_elements(0);
+  for (auto& shard : shards_) shard.spilled_numbers.clear();
 }
 
 const RequestRecord* RequestTable::find_record(const WideHash& id_hash, std::int64_t first_scope,
                                                std::int64_t last_scope) const {
   for (auto scope = last_scope; scope >= first_scope; --scope) {
     const auto key = make_key(id_hash, scope);
-    const auto& shard = shards_[key.back() % kShardCount];
-    if (const auto found = shard.find(key); found != shard.end()) return found->second;
+    const auto& [resident, spilled_numbers] = shards_[get_shard_index(key)];
+    if (const auto found = resident.find(key); found != resident.end()) return found->second;
+    if (const auto found = spilled_numbers.find(find_tag(key)); found != spilled_numbers.end())
+      return &read_record(found->second);
   }
   return nullptr;
+}
+
+const RequestRecord& RequestTable::read_record(RecordNumber number) const {
+  if (number >= spilled_.size()) return records_.at(number - spilled_.size());
+  const auto [header, reply] = spilled_.read_element<SpilledRecordHeader>(number);
+  loaded_record_.fingerprint = header.fingerprint;
+  loaded_record_.decision_index = header.decision_index;
+  loaded_record_.is_cue = header.is_cue != 0;
+  loaded_record_.set_reply(decode_reply(reply.get_view()));
+  return loaded_record_;
+}
+
+RequestTable::Tag RequestTable::find_tag(const WideHash& key) const {
+  const auto& numbers = shards_[get_shard_index(key)].spilled_numbers;
+  for (auto tag = static_cast<Tag>(key.front());; ++tag) {
+    const auto found = numbers.find(tag);
+    if (found == numbers.end() ||
+        spilled_.read_element<SpilledRecordHeader>(found->second).first.key == key)
+      return tag;
+  }
 }
 
 }  // namespace cuelock

@@ -121,15 +121,40 @@ Result<> replay_segment(const Segment& segment, StoredLog& stored,
   return {};
 }
 
-/// Makes `merged` equivalent to replaying `merged` and then `next`.
-void combine_slices(LogSlice& merged, LogSlice next) {
-  if (next.previous.index <= merged.previous.index) {
-    merged = std::move(next);
-    return;
+/// Builds one slice that is equivalent to replaying several. The payloads share one buffer, which,
+/// unlike many small ones, returns to the system when it is freed.
+class SliceCombiner {
+ public:
+  explicit SliceCombiner(std::size_t max_bytes) { payloads_.reserve(max_bytes); }
+
+  /// Returns false if `next` leaves a gap.
+  [[nodiscard]] bool add_slice(const LogSlice& next) {
+    if (offsets_.empty() || next.previous.index <= slice_.previous.index)
+      slice_.previous = next.previous;
+    if (next.previous.index > slice_.get_last_index()) return false;
+    slice_.truncate_after(next.previous.index);
+    offsets_.resize(slice_.entries.size() + 1);
+    payloads_.resize(offsets_.back());
+    for (const auto& entry : next.entries) {
+      slice_.entries.push_back({entry.term, entry.timed});
+      offsets_.push_back(payloads_.append(entry.payload.get_view()).size());
+    }
+    return true;
   }
-  merged.entries.resize(static_cast<std::size_t>(next.previous.index - merged.previous.index));
-  std::ranges::move(next.entries, std::back_inserter(merged.entries));
-}
+
+  [[nodiscard]] LogSlice take_slice() {
+    SharedBytes payloads(std::move(payloads_));
+    for (std::size_t index = 0; index < slice_.entries.size(); ++index)
+      slice_.entries[index].payload = payloads.take_prefix(offsets_[index + 1] - offsets_[index]);
+    return std::move(slice_);
+  }
+
+ private:
+  LogSlice slice_;
+  std::string payloads_;
+  /// Of each entry's payload, and of the end.
+  std::vector<std::size_t> offsets_;
+};
 
 }  // namespace
 
@@ -175,25 +200,23 @@ Result<> replay_log_records(const SegmentReader& segments, StoredLog& stored,
 std::optional<std::string> compact_segment(std::string_view bytes) {
   const auto first = read_valid_header(bytes, 0);
   if (!first || first->is_compacted()) return std::nullopt;
-  auto merged = decode_body(bytes, 0, *first);
-  if (!merged) return std::nullopt;
-  auto tail = first->get_tail({});
+  LogRecord merged;
+  SliceCombiner combiner(bytes.size());
+  LogFileTail tail{.hash = first->previous_hash};
   while (tail.get_address().segment == 0) {
     const auto header = read_valid_header(bytes, tail.offset);
     if (!header || header->previous_hash != tail.hash) return std::nullopt;
-    auto record = decode_body(bytes, tail.offset, *header);
-    if (!record || record->slice.previous.index > merged->slice.get_last_index()) {
-      return std::nullopt;
-    }
-    merged->hard_state = record->hard_state;
-    merged->writer = record->writer;
-    combine_slices(merged->slice, std::move(record->slice));
+    const auto record = decode_body(bytes, tail.offset, *header);
+    if (!record || !combiner.add_slice(record->slice)) return std::nullopt;
+    merged.hard_state = record->hard_state;
+    merged.writer = record->writer;
     tail = header->get_tail(tail.get_address());
   }
+  merged.slice = combiner.take_slice();
   RecordHeader header{.previous_hash = first->previous_hash,
                       .flags = kSealingFlag | kCompactedFlag,
                       .replaced_hash = tail.hash};
-  return encode_record(header, encode_log_record(*merged));
+  return encode_record(header, encode_log_record(merged));
 }
 
 std::string make_initial_log_file(const Show& show) {

@@ -5,26 +5,37 @@
 #include "wire/operation_codec.h"
 
 namespace cuelock {
+namespace {
+
+/// More entries than are ever between their arrival and the snapshot, so that the cue path reads
+/// none from the disk.
+constexpr std::size_t kResidentIntervalCount = 128;
+
+StoredLog load_spilling_log(const Rig& rig, Disk& disk, std::optional<LogFileTail> stop_at = {}) {
+  StoredLog stored{.log = {disk.get_page_store(), kResidentIntervalCount * rig.snapshot_interval}};
+  if (const auto result = replay_log_records(disk, stored, stop_at); !result)
+    throw std::runtime_error(result.error().message);
+  return stored;
+}
+
+}  // namespace
 
 WriteAheadLog::WriteAheadLog(NodeContext& context, Disk& disk, std::optional<MarkedTail> marked)
     : context_(context), disk_(disk) {
-  auto stored = load_log(disk);
-  const bool ends_at_marker = stored && marked && stored->tail == marked->tail;
-  if (stored && marked && !ends_at_marker && stored->writer == marked->writer) {
-    stored->log = {};  // Halves the peak memory.
-    stored = load_log(disk, marked->tail);
-  }
-  if (!stored) throw std::runtime_error(stored.error().message);
-  log_ = std::move(stored->log);
-  hard_state_ = stored->hard_state;
-  durable_ = {hard_state_, log_.get_last_index(), stored->tail};
-  if (!ends_at_marker) before_first_sync_ = {.tail = stored->tail};
-  if (stored->damaged) {
+  auto stored = load_spilling_log(context.rig, disk);
+  const bool ends_at_marker = marked && stored.tail == marked->tail;
+  if (marked && !ends_at_marker && stored.writer == marked->writer)
+    stored = load_spilling_log(context.rig, disk, marked->tail);
+  log_ = std::move(stored.log);
+  hard_state_ = stored.hard_state;
+  durable_ = {hard_state_, log_.get_last_index(), stored.tail};
+  if (!ends_at_marker) before_first_sync_ = {.tail = stored.tail};
+  if (stored.damaged) {
     context_.record_event("log_file_damaged");
     hard_state_.complete = false;
-    damage_end_offset_ = stored->damage_end_offset;
+    damage_end_offset_ = stored.damage_end_offset;
   }
-  if (stored->compacted_segment_count > 0) context_.record_event("compacted_segment_loaded");
+  if (stored.compacted_segment_count > 0) context_.record_event("compacted_segment_loaded");
 }
 
 Duration WriteAheadLog::get_sync_duration() const {

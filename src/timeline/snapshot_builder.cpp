@@ -28,9 +28,10 @@ void SnapshotBuilder::install_snapshot(std::optional<Snapshot> snapshot) {
   unsettled_.clear();
 }
 
-bool SnapshotBuilder::fold_batch(LogIndex release_index) {
-  const auto last = read_position_.index + context_.rig.snapshot_interval;
-  if (last > release_index) return false;
+bool SnapshotBuilder::fold_batch(LogIndex release_index, std::optional<LogIndex> readable_index) {
+  const auto batch_end = read_position_.index + context_.rig.snapshot_interval;
+  const auto last = std::min(batch_end, readable_index.value_or(batch_end));
+  if (batch_end > release_index || last == read_position_.index) return false;
   for (auto index = read_position_.index + 1; index <= last; ++index) {
     const auto outcome = unsettled_.read_entry(log_, index);
     if (!outcome || !outcome->settled_frame || outcome->release_index <= position_.index) continue;

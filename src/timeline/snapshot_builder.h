@@ -19,7 +19,8 @@ class SnapshotBuilder {
   /// Continues from `snapshot`, or from the start of the log.
   void install_snapshot(std::optional<Snapshot> snapshot);
   /// Reads one batch of entries, if that many are released. Returns whether it did.
-  bool fold_batch(LogIndex release_index);
+  /// The batch ends early at `readable_index`.
+  bool fold_batch(LogIndex release_index, std::optional<LogIndex> readable_index = std::nullopt);
 
   [[nodiscard]] LogPosition get_position() const { return position_; }
   /// The last entry on which the snapshot depends.

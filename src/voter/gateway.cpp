@@ -69,8 +69,7 @@ Gateway::Attempt Gateway::take_waiting_attempt() {
 
 std::vector<ForwardedRequests> Gateway::poll(const View& view) {
   if (view.unavailability == RefusalReason::kNone) available_time_ = context_.now;
-  admission_.observe_log(ledger_.get_requests().get_records().size(),
-                         ledger_.get_state().undecided.size());
+  admission_.observe_log(ledger_.get_requests().size(), ledger_.get_state().undecided.size());
   admit_waiting_attempts();
   const bool scans_all = view != view_ || context_.now >= next_scan_time_;
   const bool leader_changed =
@@ -138,8 +137,7 @@ std::optional<Reply> Gateway::find_final_reply(const Attempt& attempt,
 
 void Gateway::answer_attempt(AttemptId attempt, const EncodedRequest& request, Reply reply) {
   if (reply.log_index == LogIndex() && request.fires_cue) {
-    go_failure_ = {make_decision(request.to_request(), reply),
-                   ledger_.get_state().get_last_go_index()};
+    go_failure_ = {make_decision(request.to_request(), reply), ledger_.get_state().last_go_index};
   }
   if (replies_.empty()) replies_.reserve(attempts_.size());
   replies_.push_back({attempt, std::move(reply)});

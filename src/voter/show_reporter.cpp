@@ -48,11 +48,12 @@ ShowStatus make_show_status(const Log& log, const Ledger& ledger, const Timecode
                             source.state != TimecodeState::kLost &&
                                 is_rate_mismatch(list.timecode_rate, source.timecode.rate)});
   }
-  if (local_failure && local_failure->last_go_index >= state.get_last_go_index()) {
+  if (local_failure && local_failure->last_go_index >= state.last_go_index) {
     status.refused_go = local_failure->decision;
-  } else if (state.last_go != nullptr &&
-             state.last_go->get_reply().status == ReplyStatus::kRefused) {
-    status.refused_go = read_decision(log, *state.last_go);
+  } else if (state.last_go) {
+    const auto& record = ledger.get_requests().read_record(*state.last_go);
+    if (record.get_reply().status == ReplyStatus::kRefused)
+      status.refused_go = read_decision(log, record);
   }
   return status;
 }
@@ -61,20 +62,21 @@ std::vector<Decision> list_committed_decisions(const Log& log, const Ledger& led
                                                LogIndex commit_index, LogIndex after,
                                                std::size_t max_count) {
   // Only a bounded suffix of the records can be undecided.
-  constexpr std::ptrdiff_t kMaxScanLength = 16'384;
-  const auto& records = ledger.get_requests().get_records();
-  const auto first = std::ranges::upper_bound(records, after, {}, &RequestRecord::log_index);
-  const auto end = std::find_if(records.end() - std::min(records.end() - first, kMaxScanLength),
-                                records.end(), [&](const RequestRecord& record) {
-                                  return record.decision_index == LogIndex() ||
-                                         record.decision_index > commit_index;
-                                });
-  std::vector<Decision> decisions;
-  for (auto record =
-           end - static_cast<std::ptrdiff_t>(std::min<std::size_t>(end - first, max_count));
-       record != end; ++record) {
-    decisions.push_back(read_decision(log, *record));
+  constexpr RecordNumber kMaxScanLength = 16'384;
+  const auto& requests = ledger.get_requests();
+  const auto count = static_cast<RecordNumber>(max_count);
+  const auto scan_begin = std::max<RecordNumber>(requests.size() - kMaxScanLength - count, 0);
+  auto end = requests.size();
+  auto begin = end;
+  for (; begin > scan_begin; --begin) {
+    const auto& record = requests.read_record(begin - 1);
+    if (record.log_index <= after) break;
+    if (record.decision_index == LogIndex() || record.decision_index > commit_index)
+      end = begin - 1;
   }
+  std::vector<Decision> decisions;
+  for (auto number = std::max(begin, end - count); number < end; ++number)
+    decisions.push_back(read_decision(log, requests.read_record(number)));
   return decisions;
 }
 

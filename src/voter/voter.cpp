@@ -21,7 +21,7 @@ Voter::Voter(NodeContext& context, Disk& disk)
       log_(store_.get_log()),
       raft_(context, store_),
       clock_(context, store_.get_hard_state().clock_bound),
-      ledger_(context, log_),
+      ledger_(context, log_, disk.get_page_store()),
       gateway_(context, ledger_),
       publisher_(context, log_, sink_status_.surfaces),
       snapshots_(context, log_),

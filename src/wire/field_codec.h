@@ -241,11 +241,12 @@ class FieldReader {
 template <typename Model>
 std::string encode_fields(const Model& model) {
   // The buffer keeps its capacity, so the only allocation is the result's, at its exact size.
+  constexpr std::size_t kMaxRetainedBytes = 1U << 20U;
   thread_local std::string buffer;
   buffer.clear();
   FieldWriter writer(buffer);
   Schema<Model>::visit_fields(model, writer);
-  return buffer;
+  return buffer.size() > kMaxRetainedBytes ? std::exchange(buffer, {}) : buffer;
 }
 
 /// `model` must be default-constructed. Returns false if `bytes` is malformed.

@@ -4,6 +4,12 @@
 #include "wire/stored_schema.h"
 
 namespace cuelock {
+namespace wire {
+
+CUELOCK_SCHEMA(Reply, status, reason, log_index, received_frame, requested_frame, assigned_frame,
+               skipped_surfaces, failed_surfaces, failed_players, list, cue_number)
+
+}  // namespace wire
 
 EncodedRequest::EncodedRequest(const Request& request)
     : bytes(wire::encode_fields(request)),
@@ -22,6 +28,16 @@ Request decode_request_bytes(std::string_view bytes) {
   Request request;
   CUELOCK_INVARIANT(wire::decode_fields(bytes, request));
   return request;
+}
+
+std::string encode_reply(const Reply& reply) {
+  return wire::encode_fields(reply);
+}
+
+Reply decode_reply(std::string_view bytes) {
+  Reply reply;
+  CUELOCK_INVARIANT(wire::decode_fields(bytes, reply));
+  return reply;
 }
 
 LogEntry encode_entry(Term term, const Operation& operation) {

@@ -25,6 +25,10 @@ struct EncodedRequest {
 
 [[nodiscard]] Request decode_request_bytes(std::string_view bytes);
 
+/// For spilled request records, which no other process reads.
+[[nodiscard]] std::string encode_reply(const Reply& reply);
+[[nodiscard]] Reply decode_reply(std::string_view bytes);
+
 [[nodiscard]] LogEntry encode_entry(Term term, const Operation& operation);
 
 /// Whether the timeline reads `entry`. It does not decode it, which for a part of a show is slow.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/memory_page_store.h"
 #include "support/core_fixtures.h"
 #include "wire/operation_codec.h"
 
@@ -13,7 +14,8 @@ struct ScheduleLimitTest : testing::Test {
   Rig rig = make_rig();
   NodeContext context{rig};
   Log log;
-  Ledger ledger{context, log};
+  MemoryPageStore page_store;
+  Ledger ledger{context, log, page_store};
   MediaTable media_table{context};
   ShowFrame frame{10};
 

@@ -5,6 +5,7 @@
 
 #include "model/devices.h"
 #include "model/node.h"
+#include "storage/memory_page_store.h"
 #include "storage/memory_segments.h"
 
 namespace cuelock::fixtures {
@@ -55,6 +56,7 @@ struct ManualDisk final : Disk {
   std::uint64_t segment_bytes = 64 * kDiskBlockBytes;
   std::optional<Marker> marker;
   std::optional<LogWrite> pending_write;
+  MemoryPageStore page_store;
 
   [[nodiscard]] Result<std::optional<Segment>> read_next_segment(
       SegmentNumber minimum) const override {
@@ -67,6 +69,7 @@ struct ManualDisk final : Disk {
   }
   std::optional<Marker> read_marker() override { return marker; }
   void write_marker(const std::optional<Marker>& value) override { marker = value; }
+  PageStore& get_page_store() override { return page_store; }
 
   void complete_write() {
     if (!pending_write) return;

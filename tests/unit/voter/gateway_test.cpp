@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/memory_page_store.h"
 #include "support/core_fixtures.h"
 
 namespace cuelock::fixtures {
@@ -12,7 +13,8 @@ struct GatewayOverloadTest : testing::Test {
   Rig rig = make_rig();
   NodeContext context{rig};
   Log log;
-  Ledger ledger{context, log};
+  MemoryPageStore page_store;
+  Ledger ledger{context, log, page_store};
   Gateway gateway{context, ledger};
   AttemptId last_attempt;
 

@@ -1,0 +1,80 @@
+#include "model/spilled_sequence.h"
+
+#include <algorithm>
+
+#include "base/invariant.h"
+
+namespace cuelock {
+namespace {
+
+/// Precedes each element of a page.
+using ElementLength = std::uint32_t;
+
+}  // namespace
+
+void SpilledSequence::append_bytes(std::string_view header, std::string_view body) {
+  const auto length = static_cast<ElementLength>(header.size() + body.size());
+  open_page_.append(reinterpret_cast<const char*>(&length), sizeof length);
+  open_page_.append(header).append(body);
+  ++size_;
+  if (open_page_.size() < store_->get_page_bytes()) return;
+  // The copy has the exact size, and `open_page_` keeps its capacity.
+  pages_.push_back({size_, store_->store_page(open_page_)});
+  open_page_.clear();
+}
+
+SharedBytes SpilledSequence::read_bytes(std::int64_t offset) const {
+  CUELOCK_INVARIANT(offset >= 0 && offset < size_);
+  if (offset < cache_begin_ || offset >= cache_begin_ + std::ssize(cache_)) {
+    const auto page = find_page(offset);
+    cache_ = read_elements(page);
+    cache_begin_ = get_begin(page);
+  }
+  return cache_[offset - cache_begin_];
+}
+
+std::int64_t SpilledSequence::prefetch_elements(std::int64_t offset) const {
+  const auto first = find_page(offset);
+  const auto end = std::ranges::next(first, kPrefetchedPageCount, pages_.end());
+  // As many pages again are read ahead, so that a sequential reader waits only once.
+  const auto readahead_end = std::ranges::next(end, kPrefetchedPageCount, pages_.end());
+  bool loaded = true;
+  for (auto page = first; page != readahead_end; ++page) {
+    if (!store_->prefetch_page(page->number) && page < end) loaded = false;
+  }
+  if (!loaded) return offset;
+  return end == pages_.end() ? size_ : get_begin(end);
+}
+
+void SpilledSequence::truncate_elements(std::int64_t count) {
+  if (count >= size_) return;
+  const auto page = find_page(count);
+  size_ = get_begin(page);
+  const auto elements = count > size_ ? read_elements(page) : std::vector<SharedBytes>();
+  pages_.erase(page, pages_.end());
+  open_page_.clear();
+  cache_.clear();
+  for (auto element = elements.begin(); size_ < count; ++element)
+    append_bytes({}, element->get_view());
+}
+
+SpilledSequence::PageIterator SpilledSequence::find_page(std::int64_t offset) const {
+  return std::ranges::upper_bound(pages_, offset, {}, &Page::end);
+}
+
+std::int64_t SpilledSequence::get_begin(PageIterator page) const {
+  return page == pages_.begin() ? 0 : std::prev(page)->end;
+}
+
+std::vector<SharedBytes> SpilledSequence::read_elements(PageIterator page) const {
+  auto bytes = page == pages_.end() ? SharedBytes(open_page_) : store_->read_page(page->number);
+  std::vector<SharedBytes> elements;
+  while (bytes.size() > 0) {
+    ElementLength length = 0;
+    std::memcpy(&length, bytes.take_prefix(sizeof length).get_view().data(), sizeof length);
+    elements.push_back(bytes.take_prefix(length));
+  }
+  return elements;
+}
+
+}  // namespace cuelock

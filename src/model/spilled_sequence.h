@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstring>
+#include <utility>
+#include <vector>
+
+#include "model/page_store.h"
+
+namespace cuelock {
+
+/// A sequence of elements in a PageStore. Each is a fixed-size header and any number of bytes.
+/// Copies share their pages.
+class SpilledSequence {
+ public:
+  /// A sequence without a store must stay empty.
+  SpilledSequence() = default;
+  explicit SpilledSequence(PageStore& store) : store_(&store) {}
+
+  [[nodiscard]] std::int64_t size() const { return size_; }
+
+  template <typename Header>
+    requires std::has_unique_object_representations_v<Header>
+  void append_element(const Header& header, std::string_view body) {
+    append_bytes({reinterpret_cast<const char*>(&header), sizeof header}, body);
+  }
+  /// May wait for the disk; see PageStore::read_page.
+  template <typename Header>
+  [[nodiscard]] std::pair<Header, SharedBytes> read_element(std::int64_t offset) const {
+    auto bytes = read_bytes(offset);
+    Header header{};
+    std::memcpy(&header, bytes.take_prefix(sizeof header).get_view().data(), sizeof header);
+    return {header, std::move(bytes)};
+  }
+  /// Starts loading the pages from the element at `offset` on. Returns the end of the range that
+  /// can be read at once: `offset`, `size()`, or the end of kPrefetchedPageCount pages.
+  [[nodiscard]] std::int64_t prefetch_elements(std::int64_t offset) const;
+  /// Keeps the first `count` elements.
+  void truncate_elements(std::int64_t count);
+
+  static constexpr std::ptrdiff_t kPrefetchedPageCount = 8;
+
+ private:
+  struct Page {
+    /// The offset after its last element.
+    std::int64_t end = 0;
+    PageStore::PageNumber number = 0;
+  };
+  using PageIterator = std::vector<Page>::const_iterator;
+
+  void append_bytes(std::string_view header, std::string_view body);
+  [[nodiscard]] SharedBytes read_bytes(std::int64_t offset) const;
+  /// The end iterator stands for `open_page_`.
+  [[nodiscard]] PageIterator find_page(std::int64_t offset) const;
+  [[nodiscard]] std::int64_t get_begin(PageIterator page) const;
+  [[nodiscard]] std::vector<SharedBytes> read_elements(PageIterator page) const;
+
+  PageStore* store_ = nullptr;
+  std::int64_t size_ = 0;
+  std::vector<Page> pages_;
+  std::string open_page_;
+  /// The page that was read last.
+  mutable std::int64_t cache_begin_ = 0;
+  mutable std::vector<SharedBytes> cache_;
+};
+
+}  // namespace cuelock
