@@ -11,7 +11,7 @@ from harness import faults
 from harness.cluster import run_cuelock
 from harness.protocols import HOUR_FRAMES, encode_ltc
 from harness.show_generator import TIMECODE_RATE, format_show, make_timecode_list
-from harness.timecode_sender import CHUNK_INTERVAL_NS, TimecodeSender
+from harness.timecode_sender import FIFO_INTERVAL_NS, TimecodeSender
 from harness.waiting import wait_until
 from test_timecode import encode_mtc
 
@@ -56,7 +56,7 @@ def test_each_cue_runs_once_while_the_reader_fails(unstarted_show, scale, protoc
     stream_bytes = stream_path.write_bytes(ENCODERS[protocol](HOUR_FRAMES, frame_count))
     chunk_bytes = stream_bytes // (4 * frame_count)
     paths = start_load_with_readers(show, protocol)
-    with closing(TimecodeSender(stream_path, chunk_bytes, paths)) as sender:
+    with closing(TimecodeSender(protocol, stream_path, chunk_bytes, paths)) as sender:
         for inject_fault, duration_s in READER_FAULTS * scale.repeat_count:
             cluster.wait_for_status(
                 lambda status: status["show"]["lists"][0]["chasing"]
@@ -70,7 +70,7 @@ def test_each_cue_runs_once_while_the_reader_fails(unstarted_show, scale, protoc
             cluster.wait_for_redundancy()
             time.sleep(0.3)
         # Audio is delivered after it has been captured.
-        start_ns = sender.start_ns - (CHUNK_INTERVAL_NS if protocol == "ltc" else 0)
+        start_ns = sender.start_ns - (FIFO_INTERVAL_NS if protocol == "ltc" else 0)
         show.record.timecode_interval = (start_ns, time.monotonic_ns())
         wait_until(
             lambda: "assigned_frame" in show.resolve_request(operations=[{"verb": "disarm_chase"}]),

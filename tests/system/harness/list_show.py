@@ -7,6 +7,7 @@ import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 from checker.playback import FULL_OPACITY
 from checker.record import SinkCommand
@@ -17,6 +18,7 @@ from .list_consoles import OscConsole, WebSocketConsole
 from .protocols import HOUR_FRAMES, encode_artnet, encode_osc
 from .show import Show
 from .show_generator import TIMECODE_RATE, format_show, make_manual_list, make_timecode_list
+from .timecode_sender import TimecodeSender
 from .waiting import wait_until
 from .workload import CONSOLE_COUNT
 
@@ -29,9 +31,7 @@ TIMECODE_JUMP_PROBABILITY = 0.04
 LONG_LIST_CUE_COUNT = 5000
 # One more than the voters that fail together.
 TIMECODE_READER_COUNT = 3
-ARTNET_PORT = 6454
-# A timecode frame that the sender would delay by more is dropped, so the source never jumps.
-MAX_TIMECODE_DELAY_NS = 10_000_000
+TIMECODE_FRAME_COUNT = 1800 * TIMECODE_RATE
 # The fader of each voter. Their layers are used by the cue load and by each list.
 FADER_LAYERS = (0, 3, 4, 8, 11)
 FADER_INTERVAL_S = 1 / 20
@@ -246,17 +246,14 @@ class ListShow(Show):
 
     def _run_timecode(self):
         hosts = self.cluster.get_hosts(self.cluster.voters[:TIMECODE_READER_COUNT])
-        generator, label_offset, start_ns = random.Random(6), HOUR_FRAMES, time.monotonic_ns()
-        with socket.socket(type=socket.SOCK_DGRAM) as sender:
-            for frame in itertools.count():
-                due_ns = start_ns + frame * 10**9 // TIMECODE_RATE
-                if self._is_stopping.wait((due_ns - time.monotonic_ns()) / 1e9):
-                    break
-                if not self._is_chase_steady and generator.random() < TIMECODE_JUMP_PROBABILITY:
-                    label_offset = HOUR_FRAMES + generator.randrange(60 * TIMECODE_RATE) - frame
-                packet = encode_artnet(label_offset + frame)
-                for host in hosts:
-                    if time.monotonic_ns() - due_ns <= MAX_TIMECODE_DELAY_NS:
-                        sender.sendto(packet, (host, ARTNET_PORT))
-        if self._is_chase_steady:
-            self.record.timecode_interval = (start_ns, due_ns)
+        generator, label_offset, packets = random.Random(6), HOUR_FRAMES, []
+        for frame in range(TIMECODE_FRAME_COUNT):
+            if not self._is_chase_steady and generator.random() < TIMECODE_JUMP_PROBABILITY:
+                label_offset = HOUR_FRAMES + generator.randrange(60 * TIMECODE_RATE) - frame
+            packets.append(encode_artnet(label_offset + frame))
+        stream_path = self.cluster.directory / "artnet.stream"
+        stream_path.write_bytes(b"".join(packets))
+        with closing(TimecodeSender("artnet", stream_path, len(packets[0]), hosts)) as sender:
+            self._is_stopping.wait()
+            if self._is_chase_steady:
+                self.record.timecode_interval = (sender.start_ns, time.monotonic_ns())
