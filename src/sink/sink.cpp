@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kRestartWarmUpTimeout = 50ms;
 constexpr Duration kColdWarmUpTimeout = 2s;
 
+constexpr std::int64_t kMaxIntervalsPerWrite = 64;
 constexpr Duration kStatusInterval = 100ms;
 /// When lost releases and records are repaired, as percentages of the render window before the
 /// deadline. Players that share a host render in its first half.
@@ -155,16 +156,17 @@ void Sink::follow_log() {
 
 void Sink::close_due_ticks() {
   while (context_.check_deadline(get_tick_deadline())) {
-    if (!presenting_ && has_current_release() && is_warm_up_over()) {
+    const auto lateness = context_.now - get_tick_deadline();
+    // Reading a long log can take several ticks. Presentation starts with the current one.
+    if (!presenting_ && has_current_release() && is_warm_up_over() &&
+        lateness <= context_.rig.frame_rate.get_period()) {
       context_.record_event("presentation_started");
       presenting_ = true;
     }
-    const auto presented =
-        presenting_ ? present_tick(context_.now - get_tick_deadline()) : SurfaceSet();
+    const auto presented = presenting_ ? present_tick(lateness) : SurfaceSet();
     confirmations_.close_tick(open_tick_, presented, switcher_.get_dark_surfaces());
     switcher_.discard_tick(open_tick_);
-    store_.store_released(feed_.get_partial_index() == LogIndex() ? &log_ : nullptr,
-                          clock_.get_bound());
+    store_released();
     announcer_.start_tick();
     ++open_tick_;
     repair_count_ = 0;
@@ -210,6 +212,17 @@ SurfaceSet Sink::present_tick(Duration lateness) {
   recorder_.record_tick({open_tick_, context_.now, lateness, release.index, std::move(records),
                          store_.get_mute() != MuteState::kOff});
   return presented;
+}
+
+void Sink::store_released() {
+  auto last = store_.get_release();
+  // One write of a whole show would delay ticks. The snapshot's position is an earlier release,
+  // and it advances by a bounded number of entries per tick.
+  if (last.index - store_.get_stored_log().get_last_index() >
+      kMaxIntervalsPerWrite * context_.rig.snapshot_interval)
+    last = std::min(last, feed_.get_snapshots().get_position());
+  store_.store_released(feed_.get_partial_index() == LogIndex() ? &log_ : nullptr, last,
+                        clock_.get_bound());
 }
 
 void Sink::repair_losses() {

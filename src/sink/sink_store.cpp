@@ -33,11 +33,11 @@ void SinkStore::set_mute(MuteState mute) {
   if (marked_tick_) write_marker(release_, *marked_tick_);
 }
 
-void SinkStore::store_released(const Log* log, const ClockBound& clock_bound) {
+void SinkStore::store_released(const Log* log, LogPosition last, const ClockBound& clock_bound) {
   const auto stored = file_.get_log().get_last_position();
-  if (log != nullptr && stored < release_ && log->can_attach(release_)) {
+  if (log != nullptr && stored < last && log->can_attach(last)) {
     file_.merge_slice(
-        log->copy_slice(log->can_attach(stored) ? stored.index : LogIndex(), release_.index));
+        log->copy_slice(log->can_attach(stored) ? stored.index : LogIndex(), last.index));
   }
   file_.get_hard_state().clock_bound = clock_bound;
   file_.finish_write();

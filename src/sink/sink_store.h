@@ -21,9 +21,10 @@ class SinkStore {
   void write_marker(LogPosition release, ShowFrame tick);
   [[nodiscard]] MuteState get_mute() const { return file_.get_hard_state().mute; }
   void set_mute(MuteState mute);
-  /// Starts storing the hard state and the released part of `log`, unless a write is in progress.
+  /// Starts storing the hard state and `log` up to `last`, unless a write is in progress. `last`
+  /// is the current release or an earlier one.
   /// `log` is null while it has incomplete entries; the file then stays a valid lower bound.
-  void store_released(const Log* log, const ClockBound& clock_bound);
+  void store_released(const Log* log, LogPosition last, const ClockBound& clock_bound);
 
  private:
   Disk& disk_;

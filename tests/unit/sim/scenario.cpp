@@ -28,6 +28,7 @@ void Scenario::TearDown() {
 
 void Scenario::observe_tick(const ClosedTick& tick) {
   last_tick_ = tick.tick;
+  max_lateness_ = std::max(max_lateness_, tick.lateness);
   muted_ = tick.muted;
   blank_count_ += std::ssize(cluster_->get_rig().surfaces);
   for (const auto& judged : tick.records) {

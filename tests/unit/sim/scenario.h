@@ -67,6 +67,7 @@ class Scenario : public testing::Test, private Observer {
   NodeId sink_;
 
   ShowFrame last_tick_;
+  Duration max_lateness_{};
   bool muted_ = false;
   /// Counted from the end of `start_cluster`. A tick is blank once for each blank surface.
   std::int64_t blank_count_ = 0;

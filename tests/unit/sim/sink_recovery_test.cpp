@@ -45,6 +45,43 @@ TEST_F(SinkRecoveryTest, SinkWithoutItsMarkerPresentsNothingUntilALeaderAnswers)
   EXPECT_EQ(presented_record_.cue_sequence, 1);
 }
 
+TEST_F(SinkRecoveryTest, ErasedSinkStoresALongLogInBoundedWrites) {
+  auto rig = make_rig(5, 2);
+  rig.snapshot_interval = 1;
+  start_cluster(rig);
+  for (int count = 0; count < 200; ++count)
+    ASSERT_THAT(send_request(make_cue()), is_acknowledged());
+  const auto release_index = get_status(sink_).release_index;
+  kill_nodes({sink_});
+  get_disk(sink_).replace_content({});
+  start_nodes({sink_});
+
+  LogIndex stored_index;
+  advance_until(
+      [&] {
+        const auto index = get_disk(sink_).get_synced_log().log.get_last_index();
+        EXPECT_LE(index - std::exchange(stored_index, index), 100);
+        return index >= release_index;
+      },
+      1s);
+}
+
+TEST_F(SinkRecoveryTest, SinkThatIsLateInItsWarmUpStartsWithTheCurrentTick) {
+  start_cluster();
+  // An absent player makes the warm-up last until its timeout.
+  kill_nodes({sink_, players_[0]});
+  const auto old_tick = last_tick_;
+  start_nodes({sink_});
+  advance_until([&] { return get_status(sink_).show_frame.has_value(); }, 1s);
+  advance_time(20ms);
+  ASSERT_EQ(last_tick_, old_tick);
+  max_lateness_ = {};
+  cluster_->get_host(sink_).pause_process(100ms);
+  advance_time(200ms);
+  EXPECT_GT(last_tick_, old_tick);
+  EXPECT_LT(max_lateness_, 17ms);
+}
+
 TEST_F(SinkRecoveryTest, CuesAreRefusedWhileTheSinkIsDown) {
   start_cluster();
   kill_nodes({sink_});
