@@ -75,7 +75,7 @@ void SimulatedDisk::complete_write() {
 void SimulatedDisk::sync_writes() {
   for (const auto& write : std::exchange(unsynced_writes_, {})) {
     synced_segments_.apply_write(write);
-    if (write.address.pack_address() < synced_log_.tail.offset) synced_log_ = {};
+    if (write.address.pack_address() < synced_log_.tail.packed_address) synced_log_ = {};
   }
   CUELOCK_INVARIANT(replay_log_records(synced_segments_, synced_log_).has_value());
 }

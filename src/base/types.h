@@ -34,7 +34,7 @@ using Epoch = Tagged<struct EpochTag, std::int64_t>;
 using LogIndex = Tagged<struct LogIndexTag, std::int64_t>;
 /// A Raft term. The upper 32 bits are the generation.
 using Term = Tagged<struct TermTag, std::int64_t>;
-/// A random nonzero number that identifies one run of one process.
+/// Identifies one run of one process: its host generation and random bits. It is never 0.
 using Incarnation = Tagged<struct IncarnationTag, std::uint64_t>;
 
 using NodeId = Tagged<struct NodeIdTag, std::size_t>;

@@ -54,8 +54,8 @@ void VoterStore::complete_readmission(LogIndex readmit_index) {
 }
 
 void VoterStore::write_marker() {
-  disk_.write_marker(
-      Marker{get_durable().tail.offset, get_durable().tail.hash, context_.incarnation.value});
+  disk_.write_marker(Marker{get_durable().tail.packed_address, get_durable().tail.hash,
+                            context_.incarnation.value});
 }
 
 }  // namespace cuelock

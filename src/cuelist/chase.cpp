@@ -6,7 +6,7 @@ namespace cuelock {
 namespace {
 
 constexpr Duration kMinJump = 100ms;
-/// A source that stands this close to its rolling position has stopped, not located.
+/// A source that halts this close to its rolling position has stopped, not located.
 constexpr Duration kMaxStopDistance = 300ms;
 /// In ShowCue::get_cost: what one anchor carries, and how far the anchors stay ahead.
 constexpr std::size_t kPageCost = 256;
@@ -63,15 +63,15 @@ struct ListChase {
       return anchor;
     }
     // The last anchor may have been up to a frame off before the source stepped.
-    if (source.state == TimecodeState::kRolling && error >= kMinJump + frame_rate.get_period()) {
+    const auto min_jump = kMinJump + frame_rate.get_period();
+    if (source.state == TimecodeState::kRolling && error >= min_jump) {
       // The frames that confirmed the start are played too, but not a source's distant past.
       const auto first_offset = get_offset(source.first_timecode);
       if (anchor.first_offset - first_offset < frame_rate.count_frames(2 * kMaxStopDistance))
         anchor.first_offset = first_offset;
       // If only the chase was interrupted, and not the source, some of those cues have run.
       const auto& ended = inputs.transport.get_list(list.name).ended_sequence;
-      if (ended && abs(origin - frame_rate.get_frame_start(ended->origin_frame)) <
-                       kMinJump + frame_rate.get_period())
+      if (ended && abs(origin - frame_rate.get_frame_start(ended->origin_frame)) < min_jump)
         anchor.first_offset = std::max(anchor.first_offset, ended->end_offset);
       return anchor;
     }

@@ -9,8 +9,8 @@ constexpr Duration kMaxJitter = 25ms;
 /// Delays only make a reading late, so the earliest origin of a window is the best estimate.
 constexpr std::size_t kWindowFrameCount = 32;
 /// Some senders repeat each frame while they roll.
-constexpr Duration kMinStandingTime = 60ms;
-/// A source that rolls from a standing position delivers its first frame within this time.
+constexpr Duration kMinStoppedTime = 60ms;
+/// A source that rolls from a stopped position delivers its first frame within this time.
 constexpr Duration kMaxStartGap = 170ms;
 constexpr Duration kReaderTimeout = 200ms;
 constexpr Duration kFreewheelTime = 2s;
@@ -38,7 +38,7 @@ bool TimecodeFilter::add_reading(const TimecodeReading& reading, ShowTime time) 
                       : 1;
   if (repeat_count_ == 1) last_change_time_ = time;
   if (!reading.rolling ||
-      (repeat_count_ == kConfirmingFrameCount && time - last_change_time_ >= kMinStandingTime)) {
+      (repeat_count_ == kConfirmingFrameCount && time - last_change_time_ >= kMinStoppedTime)) {
     estimate_ = {TimecodeState::kStopped, timecode, last_change_time_};
     locked_ = candidate_ = {};
     return true;

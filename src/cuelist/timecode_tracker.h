@@ -52,10 +52,11 @@ class TimecodeTracker {
   explicit TimecodeTracker(const NodeContext& context) : context_(context) {}
 
   void receive_report(NodeId voter, const TimecodeReport& report);
-  /// A position that stands still is reported as kLost unless it is recent: this voter may have
+  /// A stopped position is reported as kLost unless it is recent: this voter may have
   /// missed a later one.
   [[nodiscard]] TimecodeEstimate get_estimate(const std::string& source) const;
-  /// False while this voter has run too briefly to tell a lost source from one it has yet to hear.
+  /// False while this voter has run too briefly to tell a lost source from one it has yet to
+  /// receive.
   [[nodiscard]] bool is_lost(const std::string& source) const;
   [[nodiscard]] std::vector<TimecodeStatus> list_statuses() const;
 

@@ -30,7 +30,10 @@ FeedFollower::FeedFollower(NodeContext& context, Log initial_log)
       log_(std::move(initial_log)),
       snapshots_(context, log_),
       fetcher_(context, log_, list_fallback_sources(context.rig, context.id)),
-      server_(context, log_, snapshots_) {}
+      server_(context, log_, snapshots_) {
+  while (snapshots_.fold_batch(log_.get_last_index())) {
+  }
+}
 
 void FeedFollower::receive_update(NodeId source, const FeedUpdate& update, LogPosition release) {
   if (update.projection.size() == 0) {

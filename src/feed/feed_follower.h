@@ -9,6 +9,7 @@ namespace cuelock {
 /// The snapshot and log of a player or the sink. Its suffix may be uncommitted.
 class FeedFollower {
  public:
+  /// Every entry of `initial_log` must have been released.
   FeedFollower(NodeContext& context, Log initial_log);
 
   /// `release` is this node's release, which only a later release may contradict.

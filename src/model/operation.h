@@ -62,8 +62,8 @@ struct StampedRequest {
 
 struct Refusal {
   RefusalReason reason = RefusalReason::kNone;
-  SurfaceSet dark_surfaces;
-  std::vector<NodeId> players_without_media;
+  SurfaceSet failed_surfaces;
+  std::vector<NodeId> failed_players;
   bool operator==(const Refusal&) const = default;
 };
 
@@ -80,7 +80,7 @@ struct RefusedEntry {
   bool operator==(const RefusedEntry&) const = default;
 };
 
-/// Starts a round. It applies to the cues and cancels between `release_index` and itself: those in
+/// Starts a round. It applies to the timed requests between `release_index` and itself: those in
 /// `refused_entries` never run, the others run at `frame` at the earliest and also skip the
 /// surfaces in `out_of_service`.
 struct Reschedule {
@@ -103,7 +103,7 @@ struct UnconfirmedCue {
   bool operator==(const UnconfirmedCue&) const = default;
 };
 
-/// Decides the replies to the cues and cancels up to `last_index`, all of which are released.
+/// Decides the replies to the timed requests up to `last_index`, all of which are released.
 /// Those not in `unconfirmed_cues` are acknowledged.
 struct Outcome {
   LogIndex last_index;

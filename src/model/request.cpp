@@ -75,10 +75,7 @@ Result<> validate_request(const Request& request, const Rig& rig) {
           validate_lengths({{"request_id", request.request_id, 1}, {"console", request.console}});
       !result)
     return result;
-  const auto is_immediate = [](TransportVerb verb) {
-    return verb > TransportVerb::kStart && verb != TransportVerb::kActions;
-  };
-  if ((request.at_frame || request.delay_frames) && has_verb(request, is_immediate)) {
+  if ((request.at_frame || request.delay_frames) && has_verb(request, is_immediate_only)) {
     return make_error("only go, start and actions take at_frame or delay_frames");
   }
   if (std::holds_alternative<MediaSwitch>(request.command) &&

@@ -42,7 +42,8 @@ struct Rig {
   /// The version of `assets`, with which the show starts.
   MediaVersion media_version;
 
-  /// The number of entries by which a snapshot advances. The simulator varies it.
+  /// The number of entries by which a snapshot advances, and the unit of every other window of the
+  /// log. The simulator varies it.
   std::int64_t snapshot_interval = 64;
   /// How long before its presentation a frame is rendered; 0 denotes a whole tick. A shorter window
   /// leaves more of the lead to the cue path, which a 2-frame lead needs. It is off by default

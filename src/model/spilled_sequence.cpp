@@ -28,7 +28,7 @@ SharedBytes SpilledSequence::read_bytes(std::int64_t offset) const {
   if (offset < cache_begin_ || offset >= cache_begin_ + std::ssize(cache_)) {
     const auto page = find_page(offset);
     cache_ = read_elements(page);
-    cache_begin_ = get_begin(page);
+    cache_begin_ = get_first_offset(page);
   }
   return cache_[offset - cache_begin_];
 }
@@ -43,13 +43,13 @@ std::int64_t SpilledSequence::prefetch_elements(std::int64_t offset) const {
     if (!store_->prefetch_page(page->number) && page < end) loaded = false;
   }
   if (!loaded) return offset;
-  return end == pages_.end() ? size_ : get_begin(end);
+  return end == pages_.end() ? size_ : get_first_offset(end);
 }
 
 void SpilledSequence::truncate_elements(std::int64_t count) {
   if (count >= size_) return;
   const auto page = find_page(count);
-  size_ = get_begin(page);
+  size_ = get_first_offset(page);
   const auto elements = count > size_ ? read_elements(page) : std::vector<SharedBytes>();
   pages_.erase(page, pages_.end());
   open_page_.clear();
@@ -62,7 +62,7 @@ SpilledSequence::PageIterator SpilledSequence::find_page(std::int64_t offset) co
   return std::ranges::upper_bound(pages_, offset, {}, &Page::end);
 }
 
-std::int64_t SpilledSequence::get_begin(PageIterator page) const {
+std::int64_t SpilledSequence::get_first_offset(PageIterator page) const {
   return page == pages_.begin() ? 0 : std::prev(page)->end;
 }
 
@@ -71,7 +71,9 @@ std::vector<SharedBytes> SpilledSequence::read_elements(PageIterator page) const
   std::vector<SharedBytes> elements;
   while (bytes.size() > 0) {
     ElementLength length = 0;
-    std::memcpy(&length, bytes.take_prefix(sizeof length).get_view().data(), sizeof length);
+    bytes.take_prefix(sizeof length)
+        .get_view()
+        .copy(reinterpret_cast<char*>(&length), sizeof length);
     elements.push_back(bytes.take_prefix(length));
   }
   return elements;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstring>
 #include <utility>
 #include <vector>
 
@@ -28,7 +27,9 @@ class SpilledSequence {
   [[nodiscard]] std::pair<Header, SharedBytes> read_element(std::int64_t offset) const {
     auto bytes = read_bytes(offset);
     Header header{};
-    std::memcpy(&header, bytes.take_prefix(sizeof header).get_view().data(), sizeof header);
+    bytes.take_prefix(sizeof header)
+        .get_view()
+        .copy(reinterpret_cast<char*>(&header), sizeof header);
     return {header, std::move(bytes)};
   }
   /// Starts loading the pages from the element at `offset` on. Returns the end of the range that
@@ -49,9 +50,9 @@ class SpilledSequence {
 
   void append_bytes(std::string_view header, std::string_view body);
   [[nodiscard]] SharedBytes read_bytes(std::int64_t offset) const;
-  /// The end iterator stands for `open_page_`.
+  /// The end iterator denotes `open_page_`.
   [[nodiscard]] PageIterator find_page(std::int64_t offset) const;
-  [[nodiscard]] std::int64_t get_begin(PageIterator page) const;
+  [[nodiscard]] std::int64_t get_first_offset(PageIterator page) const;
   [[nodiscard]] std::vector<SharedBytes> read_elements(PageIterator page) const;
 
   PageStore* store_ = nullptr;

@@ -13,7 +13,7 @@ struct TimecodeReading {
   /// The working reader with the lowest rank is used. It is unique within `source`.
   std::int64_t rank = 0;
   Timecode timecode;
-  /// False for a position that stands still, such as an MTC full frame.
+  /// False for a stopped position, such as an MTC full frame.
   bool rolling = true;
   bool operator==(const TimecodeReading&) const = default;
 };

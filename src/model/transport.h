@@ -55,6 +55,12 @@ struct TransportCommand {
 /// "go", "start", "goto", "back", "set_playhead", and so on.
 [[nodiscard]] std::string_view get_verb_name(TransportVerb verb);
 
+[[nodiscard]] constexpr bool is_immediate_only(TransportVerb verb) {
+  return verb > TransportVerb::kStart && verb != TransportVerb::kActions;
+}
+[[nodiscard]] constexpr bool affects_chase(TransportVerb verb) {
+  return verb >= TransportVerb::kPause;
+}
 [[nodiscard]] constexpr bool fires_cue(TransportVerb verb) {
   return verb <= TransportVerb::kBack;
 }

@@ -28,7 +28,7 @@ class SpillFile final : public PageStore {
  private:
   static constexpr std::size_t kPageBytes = 32U << 10U;
 
-  struct Extent {
+  struct FileRange {
     std::uint64_t offset = 0;
     std::uint64_t byte_count = 0;
     std::uint64_t hash = 0;
@@ -41,14 +41,16 @@ class SpillFile final : public PageStore {
     LocalTime expiry = kDistantPast;
   };
 
-  void write_extent(const Extent& extent, ResidentPage& page);
-  void load_extent(const Extent& extent, ResidentPage& page) const;
-  [[nodiscard]] SharedBytes read_extent(const Extent& extent) const;
+  void evict_pages(LocalTime now);
+  void write_range(const FileRange& range, ResidentPage& page);
+  void load_range(const FileRange& range, ResidentPage& page) const;
+  [[nodiscard]] SharedBytes read_range(const FileRange& range) const;
 
   const std::filesystem::path directory_;
-  std::deque<Extent> extents_;
+  std::deque<FileRange> ranges_;
   std::uint64_t file_bytes_ = 0;
   std::map<PageNumber, ResidentPage> resident_;
+  LocalTime eviction_time_ = kDistantPast;
 
   /// The worker opens it before any page becomes evictable.
   FileDescriptor file_;

@@ -127,8 +127,7 @@ void Ledger::apply_operation(StampedRequest& stamped) {
     apply_resolution(state_.transport, stamped);
     state_.go_filter.add_original(position_.index, stamped);
     if (has_verb(request, fires_cue)) set_last_go();
-    if (has_verb(request, [](TransportVerb verb) { return verb >= TransportVerb::kPause; }))
-      state_.last_chase_input_index = position_.index;
+    if (has_verb(request, affects_chase)) state_.last_chase_input_index = position_.index;
   }
   state_.schedule_budget.add_request(position_.index, stamped);
   state_.fader_order.add_request(stamped);
@@ -197,7 +196,7 @@ void Ledger::apply_operation(const Outcome& outcome) {
         std::ranges::lower_bound(outcome.unconfirmed_cues, index, {}, &UnconfirmedCue::index);
     if (unconfirmed != outcome.unconfirmed_cues.end() && unconfirmed->index == index) {
       record.set_reply(read_request(undecided.front()), ReplyStatus::kUnconfirmed,
-                       {.dark_surfaces = unconfirmed->surfaces});
+                       {.failed_surfaces = unconfirmed->surfaces});
     } else {
       record.set_acknowledged();
     }

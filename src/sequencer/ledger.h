@@ -25,7 +25,7 @@ struct UndecidedRequest {
 };
 
 /// What a voter derives from its whole log, uncommitted entries included, apart from the table of
-/// requests. Its size does not grow with the log.
+/// requests. Only `media_switches` grows with the log.
 struct LedgerState {
   explicit LedgerState(const Rig& rig);
 

@@ -32,14 +32,14 @@ void RequestRecord::set_reply(const StampedRequest& stamped, ReplyStatus status,
   requested_frame_ = stamped.requested_frame;
   assigned_frame_ = refused ? ShowFrame() : stamped.assigned_frame;
   details_.reset();
-  if (!stamped.resolution && (stamped.skipped_surfaces | failure.dark_surfaces).empty() &&
-      failure.players_without_media.empty())
+  if (!stamped.resolution && (stamped.skipped_surfaces | failure.failed_surfaces).empty() &&
+      failure.failed_players.empty())
     return;
 
   details_ = std::make_unique<Reply>();
   if (!refused) details_->skipped_surfaces = stamped.skipped_surfaces.to_vector();
-  details_->failed_surfaces = failure.dark_surfaces.to_vector();
-  details_->failed_players = failure.players_without_media;
+  details_->failed_surfaces = failure.failed_surfaces.to_vector();
+  details_->failed_players = failure.failed_players;
   if (stamped.resolution) {
     details_->list = stamped.resolution->operations.front().list;
     details_->cue_number = stamped.resolution->operations.front().cue_number;
@@ -74,7 +74,8 @@ RequestRecord& RequestTable::add_record(LogIndex index, const StampedRequest& st
   record.is_cue = std::holds_alternative<Cue>(stamped.request.command);
   const auto& key = keys_.emplace_back(
       make_key(hash_bytes_wide(stamped.request.request_id), stamped.request_scope));
-  shards_[get_shard_index(key)].resident[key] = &record;
+  // The leader's own requests have no id.
+  if (!stamped.request.request_id.empty()) shards_[get_shard_index(key)].resident[key] = &record;
   return record;
 }
 
@@ -84,11 +85,8 @@ void RequestTable::spill_records(LogIndex end) {
     const auto& record = records_.front();
     const auto& key = keys_.front();
     auto& shard = shards_[get_shard_index(key)];
-    // The leader's own requests have no id, so a later record may have taken the key.
-    if (const auto found = shard.resident.find(key);
-        found != shard.resident.end() && found->second == &record) {
+    if (shard.resident.erase(key) > 0) {
       CUELOCK_INVARIANT(spilled_.size() < UINT32_MAX);
-      shard.resident.erase(found);
       shard.spilled_numbers[find_tag(key)] = static_cast<std::uint32_t>(spilled_.size());
     }
     spilled_.append_element(

@@ -60,6 +60,7 @@ class RequestTable {
                                                  std::int64_t last_scope) const;
   [[nodiscard]] const RequestRecord& read_record(RecordNumber number) const;
   [[nodiscard]] RecordNumber size() const { return spilled_.size() + std::ssize(records_); }
+  [[nodiscard]] RecordNumber count_spilled() const { return spilled_.size(); }
 
  private:
   struct KeyHash {

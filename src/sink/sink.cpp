@@ -12,7 +12,6 @@ namespace {
 constexpr Duration kRestartWarmUpTimeout = 50ms;
 constexpr Duration kColdWarmUpTimeout = 2s;
 
-constexpr std::int64_t kMaxIntervalsPerWrite = 64;
 constexpr Duration kStatusInterval = 100ms;
 /// When lost releases and records are repaired, as percentages of the render window before the
 /// deadline. Players that share a host render in its first half.
@@ -166,7 +165,8 @@ void Sink::close_due_ticks() {
     const auto presented = presenting_ ? present_tick(lateness) : SurfaceSet();
     confirmations_.close_tick(open_tick_, presented, switcher_.get_dark_surfaces());
     switcher_.discard_tick(open_tick_);
-    store_released();
+    store_.store_released(feed_.get_partial_index() == LogIndex() ? &log_ : nullptr,
+                          clock_.get_bound());
     announcer_.start_tick();
     ++open_tick_;
     repair_count_ = 0;
@@ -212,17 +212,6 @@ SurfaceSet Sink::present_tick(Duration lateness) {
   recorder_.record_tick({open_tick_, context_.now, lateness, release.index, std::move(records),
                          store_.get_mute() != MuteState::kOff});
   return presented;
-}
-
-void Sink::store_released() {
-  auto last = store_.get_release();
-  // One write of a whole show would delay ticks. The snapshot's position is an earlier release,
-  // and it advances by a bounded number of entries per tick.
-  if (last.index - store_.get_stored_log().get_last_index() >
-      kMaxIntervalsPerWrite * context_.rig.snapshot_interval)
-    last = std::min(last, feed_.get_snapshots().get_position());
-  store_.store_released(feed_.get_partial_index() == LogIndex() ? &log_ : nullptr, last,
-                        clock_.get_bound());
 }
 
 void Sink::repair_losses() {

@@ -45,7 +45,6 @@ class Sink final : public Node {
   [[nodiscard]] bool is_warm_up_over();
   /// Returns the surfaces that were not blank.
   SurfaceSet present_tick(Duration lateness);
-  void store_released();
   void repair_losses();
   void release_entries();
 

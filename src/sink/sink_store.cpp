@@ -1,15 +1,43 @@
 #include "sink/sink_store.h"
 
+#include "wire/operation_codec.h"
+
 namespace cuelock {
 namespace {
 
 /// The marker's last integer holds the MuteState above the tick.
 constexpr std::uint64_t kMuteUnit = std::uint64_t{1} << 56U;
+/// In snapshot intervals. One write of a whole show would delay ticks, so a longer backlog than
+/// the first value is stored in steps of the second.
+constexpr std::int64_t kMaxIntervalsPerWrite = 64;
+constexpr std::int64_t kIntervalsPerStep = 16;
+
+/// The last entry of the next write, which needs no disk read. It is `after` while entries load.
+LogIndex find_write_end(const Log& log, LogIndex after, LogIndex release, const Rig& rig) {
+  auto readable = log.prefetch_entries(after);
+  if (readable >= release && release - after <= kMaxIntervalsPerWrite * rig.snapshot_interval)
+    return release;
+  auto end = after;
+  LogIndex reschedule_index;
+  for (auto index = after; index < release;) {
+    if (index == readable) readable = log.prefetch_entries(index);
+    if (index == readable || end - after >= kIntervalsPerStep * rig.snapshot_interval) return end;
+    const auto entry = log.get_entry(++index);
+    if (!affects_timeline(entry)) continue;
+    const auto operation = decode_entry(entry);
+    if (std::holds_alternative<Reschedule>(operation)) reschedule_index = index;
+    const auto* outcome = std::get_if<Outcome>(&operation);
+    if (outcome != nullptr && outcome->last_index >= reschedule_index)
+      end = std::max(end, outcome->last_index);
+  }
+  return release;
+}
 
 }  // namespace
 
 SinkStore::SinkStore(NodeContext& context, Disk& disk)
-    : disk_(disk),
+    : rig_(context.rig),
+      disk_(disk),
       file_(context, disk, std::nullopt),
       release_(file_.get_log().get_last_position()) {
   if (const auto marker = disk.read_marker()) {
@@ -33,14 +61,17 @@ void SinkStore::set_mute(MuteState mute) {
   if (marked_tick_) write_marker(release_, *marked_tick_);
 }
 
-void SinkStore::store_released(const Log* log, LogPosition last, const ClockBound& clock_bound) {
-  const auto stored = file_.get_log().get_last_position();
-  if (log != nullptr && stored < last && log->can_attach(last)) {
-    file_.merge_slice(
-        log->copy_slice(log->can_attach(stored) ? stored.index : LogIndex(), last.index));
+void SinkStore::store_released(const Log* log, const ClockBound& clock_bound) {
+  file_.finish_write();
+  const Log& stored = file_.get_log();
+  if (log != nullptr && !file_.is_writing() && stored.get_last_position() < release_ &&
+      log->can_attach(release_)) {
+    auto after = std::min(stored.get_last_index(), release_.index);
+    // A new generation may have replaced stored entries.
+    while (!log->can_attach(stored.get_position(after))) after = after - 1;
+    file_.merge_slice(log->copy_slice(after, find_write_end(*log, after, release_.index, rig_)));
   }
   file_.get_hard_state().clock_bound = clock_bound;
-  file_.finish_write();
   file_.start_write();
 }
 

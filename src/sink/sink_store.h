@@ -21,14 +21,14 @@ class SinkStore {
   void write_marker(LogPosition release, ShowFrame tick);
   [[nodiscard]] MuteState get_mute() const { return file_.get_hard_state().mute; }
   void set_mute(MuteState mute);
-  /// Starts storing the hard state and `log` up to `last`, unless a write is in progress. `last`
-  /// is the current release or an earlier one.
+  /// Starts storing the hard state and more released entries, unless a write is in progress.
   /// `log` is null while it has incomplete entries; the file then stays a valid lower bound.
-  void store_released(const Log* log, LogPosition last, const ClockBound& clock_bound);
+  void store_released(const Log* log, const ClockBound& clock_bound);
 
  private:
+  const Rig& rig_;
   Disk& disk_;
-  /// Each record ends at a release, so the last stored entry is always one.
+  /// No later Reschedule changes a stored entry, so the last one can serve as a release.
   WriteAheadLog file_;
   LogPosition release_;
   std::optional<ShowFrame> marked_tick_;

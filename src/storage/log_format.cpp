@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/hash.h"
+#include "storage/slice_combiner.h"
 #include "wire/message_codec.h"
 #include "wire/operation_codec.h"
 
@@ -121,41 +122,6 @@ Result<> replay_segment(const Segment& segment, StoredLog& stored,
   return {};
 }
 
-/// Builds one slice that is equivalent to replaying several. The payloads share one buffer, which,
-/// unlike many small ones, returns to the system when it is freed.
-class SliceCombiner {
- public:
-  explicit SliceCombiner(std::size_t max_bytes) { payloads_.reserve(max_bytes); }
-
-  /// Returns false if `next` leaves a gap.
-  [[nodiscard]] bool add_slice(const LogSlice& next) {
-    if (offsets_.empty() || next.previous.index <= slice_.previous.index)
-      slice_.previous = next.previous;
-    if (next.previous.index > slice_.get_last_index()) return false;
-    slice_.truncate_after(next.previous.index);
-    offsets_.resize(slice_.entries.size() + 1);
-    payloads_.resize(offsets_.back());
-    for (const auto& entry : next.entries) {
-      slice_.entries.push_back({entry.term, entry.timed});
-      offsets_.push_back(payloads_.append(entry.payload.get_view()).size());
-    }
-    return true;
-  }
-
-  [[nodiscard]] LogSlice take_slice() {
-    SharedBytes payloads(std::move(payloads_));
-    for (std::size_t index = 0; index < slice_.entries.size(); ++index)
-      slice_.entries[index].payload = payloads.take_prefix(offsets_[index + 1] - offsets_[index]);
-    return std::move(slice_);
-  }
-
- private:
-  LogSlice slice_;
-  std::string payloads_;
-  /// Of each entry's payload, and of the end.
-  std::vector<std::size_t> offsets_;
-};
-
 }  // namespace
 
 std::filesystem::path get_segment_path(const std::filesystem::path& data_directory,
@@ -204,9 +170,9 @@ std::optional<std::string> compact_segment(std::string_view bytes) {
   SliceCombiner combiner(bytes.size());
   LogFileTail tail{.hash = first->previous_hash};
   while (tail.get_address().segment == 0) {
-    const auto header = read_valid_header(bytes, tail.offset);
+    const auto header = read_valid_header(bytes, tail.get_address().offset);
     if (!header || header->previous_hash != tail.hash) return std::nullopt;
-    const auto record = decode_body(bytes, tail.offset, *header);
+    const auto record = decode_body(bytes, tail.get_address().offset, *header);
     if (!record || !combiner.add_slice(record->slice)) return std::nullopt;
     merged.hard_state = record->hard_state;
     merged.writer = record->writer;

@@ -20,11 +20,13 @@ inline constexpr std::uint64_t kDefaultSegmentBytes = 16U << 20U;
 
 /// The end of a chain of records.
 struct LogFileTail {
-  /// The packed LogAddress of the next record.
-  std::uint64_t offset = 0;
+  /// Of the next record.
+  std::uint64_t packed_address = 0;
   std::uint64_t hash = 0;
 
-  [[nodiscard]] LogAddress get_address() const { return LogAddress::unpack_address(offset); }
+  [[nodiscard]] LogAddress get_address() const {
+    return LogAddress::unpack_address(packed_address);
+  }
   bool operator==(const LogFileTail&) const = default;
 };
 

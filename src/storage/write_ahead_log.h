@@ -8,7 +8,7 @@
 
 namespace cuelock {
 
-/// A log and hard state in memory, and the background writes that make them durable. One write is
+/// A log and hard state, and the background writes that make them durable. One write is
 /// in progress at a time, and the next one takes every change made meanwhile.
 class WriteAheadLog {
  public:
@@ -45,6 +45,7 @@ class WriteAheadLog {
 
   /// Returns whether a write has completed since the last call.
   bool finish_write();
+  [[nodiscard]] bool is_writing() const { return in_progress_.has_value(); }
   /// True if something has changed and the disk is idle.
   [[nodiscard]] bool is_write_due() const;
   /// Starts a write if one is due.

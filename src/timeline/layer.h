@@ -26,7 +26,7 @@ void resume_layer(Layer& layer, ShowFrame frame);
                                          MediaVersion version = {});
 /// Includes the level; 0 for an empty layer.
 [[nodiscard]] std::int32_t get_opacity(const Layer& layer, ShowFrame frame);
-/// The first frame after the last of a clip that does not loop; unset while it stands still.
+/// The first frame after the last of a clip that does not loop; unset while it is paused.
 [[nodiscard]] std::optional<ShowFrame> get_end_frame(const Layer& layer);
 
 }  // namespace cuelock

@@ -5,6 +5,12 @@
 namespace cuelock {
 namespace {
 
+/// The surfaces whose layers `node` evaluates.
+SurfaceRange get_surface_range(const Rig& rig, NodeId node) {
+  if (rig.get_role(node) == Role::kPlayer) return {rig.get_surface(node), 1};
+  return {SurfaceId(), node == rig.get_sink() ? 0 : rig.surfaces.size()};
+}
+
 Snapshot make_empty_snapshot(const Rig& rig, NodeId node) {
   const auto surfaces = get_surface_range(rig, node);
   return {.state = {surfaces, std::vector<Layer>(surfaces.count * kLayerCount),
@@ -12,11 +18,6 @@ Snapshot make_empty_snapshot(const Rig& rig, NodeId node) {
 }
 
 }  // namespace
-
-SurfaceRange get_surface_range(const Rig& rig, NodeId node) {
-  if (rig.get_role(node) == Role::kPlayer) return {rig.get_surface(node), 1};
-  return {SurfaceId(), node == rig.get_sink() ? 0 : rig.surfaces.size()};
-}
 
 SnapshotBuilder::SnapshotBuilder(NodeContext& context, const Log& log)
     : context_(context), log_(log), schedule_(make_empty_snapshot(context.rig, context.id)) {}

@@ -5,9 +5,6 @@
 
 namespace cuelock {
 
-/// The surfaces whose layers `node` evaluates.
-[[nodiscard]] SurfaceRange get_surface_range(const Rig& rig, NodeId node);
-
 /// Folds the released log into a snapshot, a bounded number of entries at a time.
 ///
 /// A snapshot can never be undone, so it takes only what an Outcome has settled: the requests up to

@@ -43,12 +43,13 @@ void Timeline::read_log(LogIndex release_index) {
       decided_index_ = declarations_.front().release_index;
   }
   // A release between a Reschedule and its `release_index` is one that the sink lost in a power
-  // failure. The next release shows whether that Reschedule stands.
-  for (const auto& declaration : declarations_) {
-    if (declaration.is_reschedule() && declaration.release_index < release_index) {
-      request_rebuild(release_index + 1);
-    }
-  }
+  // failure. The next release shows whether that Reschedule remains valid.
+  const auto precedes_release = [&](const Declaration& declaration) {
+    return declaration.is_reschedule() && declaration.release_index < release_index;
+  };
+  // Without a release, `declarations_` covers the whole log.
+  if (release_index != LogIndex() && std::ranges::any_of(declarations_, precedes_release))
+    request_rebuild(release_index + 1);
   read_entries(log_.get_last_index());
 }
 

@@ -61,14 +61,12 @@ ShowStatus make_show_status(const Log& log, const Ledger& ledger, const Timecode
 std::vector<Decision> list_committed_decisions(const Log& log, const Ledger& ledger,
                                                LogIndex commit_index, LogIndex after,
                                                std::size_t max_count) {
-  // Only a bounded suffix of the records can be undecided.
-  constexpr RecordNumber kMaxScanLength = 16'384;
   const auto& requests = ledger.get_requests();
   const auto count = static_cast<RecordNumber>(max_count);
-  const auto scan_begin = std::max<RecordNumber>(requests.size() - kMaxScanLength - count, 0);
   auto end = requests.size();
   auto begin = end;
-  for (; begin > scan_begin; --begin) {
+  // Every spilled record is decided.
+  for (; begin > 0 && (begin > requests.count_spilled() || end - begin < count); --begin) {
     const auto& record = requests.read_record(begin - 1);
     if (record.log_index <= after) break;
     if (record.decision_index == LogIndex() || record.decision_index > commit_index)

@@ -59,7 +59,7 @@ CUELOCK_SCHEMA(Readmit, voter, incarnation)
 CUELOCK_SCHEMA(StampedRequest, request, received_frame, requested_frame, assigned_frame,
                skipped_surfaces, target_index, target_frame, resolution, affects_follows,
                request_scope)
-CUELOCK_SCHEMA(Refusal, reason, dark_surfaces, players_without_media)
+CUELOCK_SCHEMA(Refusal, reason, failed_surfaces, failed_players)
 CUELOCK_SCHEMA(RefusedRequest, stamped, refusal)
 CUELOCK_SCHEMA(RefusedEntry, index, refusal)
 CUELOCK_SCHEMA(Reschedule, release_index, frame, out_of_service, refused_entries)

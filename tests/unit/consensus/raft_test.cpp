@@ -18,7 +18,7 @@ struct RaftTest : testing::Test {
   RaftTest() {
     disk.segments = MemorySegments(make_initial_log_file());
     const auto tail = load_log(disk.segments).value().tail;
-    disk.marker = Marker{tail.offset, tail.hash};
+    disk.marker = Marker{tail.packed_address, tail.hash};
     restart_voter();
   }
   void restart_voter() {

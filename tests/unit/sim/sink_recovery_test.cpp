@@ -45,7 +45,10 @@ TEST_F(SinkRecoveryTest, SinkWithoutItsMarkerPresentsNothingUntilALeaderAnswers)
   EXPECT_EQ(presented_record_.cue_sequence, 1);
 }
 
-TEST_F(SinkRecoveryTest, ErasedSinkStoresALongLogInBoundedWrites) {
+/// The parameter tells whether the sink resumes from the players.
+class SinkBacklogTest : public Scenario, public testing::WithParamInterface<bool> {};
+
+TEST_P(SinkBacklogTest, StoresALongLogInBoundedWrites) {
   auto rig = make_rig(5, 2);
   rig.snapshot_interval = 1;
   start_cluster(rig);
@@ -54,17 +57,26 @@ TEST_F(SinkRecoveryTest, ErasedSinkStoresALongLogInBoundedWrites) {
   const auto release_index = get_status(sink_).release_index;
   kill_nodes({sink_});
   get_disk(sink_).replace_content({});
+  if (GetParam()) kill_nodes(voters_);
+  const auto old_tick = last_tick_;
   start_nodes({sink_});
+  advance_until([&] { return last_tick_ > old_tick; }, 250ms);
+  if (GetParam()) start_nodes(voters_);
 
-  LogIndex stored_index;
+  const auto read_count = get_disk(sink_).get_page_store().blocking_read_count;
+  auto stored_index = get_disk(sink_).get_synced_log().log.get_last_index();
+  ASSERT_GT(release_index - stored_index, 200);
   advance_until(
       [&] {
         const auto index = get_disk(sink_).get_synced_log().log.get_last_index();
         EXPECT_LE(index - std::exchange(stored_index, index), 100);
         return index >= release_index;
       },
-      1s);
+      kRecoveryTimeout);
+  EXPECT_EQ(get_disk(sink_).get_page_store().blocking_read_count, read_count);
 }
+
+INSTANTIATE_TEST_SUITE_P(Source, SinkBacklogTest, testing::Bool());
 
 TEST_F(SinkRecoveryTest, SinkThatIsLateInItsWarmUpStartsWithTheCurrentTick) {
   start_cluster();

@@ -1,0 +1,45 @@
+#include "sink/sink_store.h"
+
+#include <gtest/gtest.h>
+
+#include "support/core_fixtures.h"
+#include "wire/operation_codec.h"
+
+namespace cuelock::fixtures {
+namespace {
+
+TEST(SinkStore, NoWriteEndsBetweenACueAndItsReschedule) {
+  Rig rig = make_rig();
+  rig.snapshot_interval = 1;
+  NodeContext context{rig};
+  Log log;
+  const auto append_operation = [&](const Operation& operation) {
+    log.append_entry(encode_entry(Term(1), operation));
+    return log.get_last_index();
+  };
+  std::set<LogIndex> rescheduled_indexes;
+  for (int count = 0; count < 100; ++count) {
+    const auto index = append_operation(make_stamped_cue(std::to_string(count), 10));
+    if (count % 7 != 0) {
+      append_operation(Reschedule{.release_index = index - 1});
+      rescheduled_indexes.insert(index);
+    }
+    append_operation(Outcome{index});
+  }
+  ManualDisk disk;
+  SinkStore store(context, disk);
+  store.write_marker(log.get_last_position(), ShowFrame(20));
+
+  int write_count = 0;
+  for (LogIndex stored_index; stored_index < log.get_last_index(); ++write_count) {
+    ASSERT_LT(write_count, 100);
+    store.store_released(&log, {});
+    disk.complete_write();
+    stored_index = load_log(disk).value().log.get_last_index();
+    EXPECT_FALSE(rescheduled_indexes.contains(stored_index));
+  }
+  EXPECT_GT(write_count, 10);
+}
+
+}  // namespace
+}  // namespace cuelock::fixtures
