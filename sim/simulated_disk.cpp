@@ -44,7 +44,7 @@ Result<std::optional<Segment>> SimulatedDisk::read_next_segment(SegmentNumber mi
 }
 
 void SimulatedDisk::start_write(LogWrite write) {
-  CUELOCK_INVARIANT(write_state_ == WriteState::kSynced);
+  CUELOCK_INVARIANT(write_state_ != WriteState::kInProgress);
   CUELOCK_INVARIANT(write.address.offset % kDiskBlockBytes == 0 &&
                     write.blocks.size() % kDiskBlockBytes == 0);
   CUELOCK_INVARIANT(write.address.segment >= next_segment_to_compact_);

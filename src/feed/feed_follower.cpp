@@ -31,7 +31,13 @@ FeedFollower::FeedFollower(NodeContext& context, Log initial_log)
       snapshots_(context, log_),
       fetcher_(context, log_, list_fallback_sources(context.rig, context.id)),
       server_(context, log_, snapshots_) {
-  while (snapshots_.fold_batch(log_.get_last_index())) {
+  fold_old_entries();
+}
+
+void FeedFollower::fold_old_entries() {
+  const auto last =
+      log_.get_last_index() - (kRetainedIntervalCount * context_.rig.snapshot_interval);
+  while (snapshots_.fold_batch(last)) {
   }
 }
 

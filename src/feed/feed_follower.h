@@ -9,7 +9,6 @@ namespace cuelock {
 /// The snapshot and log of a player or the sink. Its suffix may be uncommitted.
 class FeedFollower {
  public:
-  /// Every entry of `initial_log` must have been released.
   FeedFollower(NodeContext& context, Log initial_log);
 
   /// `release` is this node's release, which only a later release may contradict.
@@ -21,6 +20,10 @@ class FeedFollower {
   void poll(LogPosition release);
   /// Advances the snapshot towards `release`. A player also discards old entries.
   void compact_log(LogPosition release);
+  /// For a sink that catches up: folds all but the latest entries, even if they may be replaced. No
+  /// other node receives the sink's snapshot, and a replaced entry resets it. May wait for the
+  /// disk.
+  void fold_old_entries();
 
   [[nodiscard]] const SnapshotBuilder& get_snapshots() const { return snapshots_; }
   /// On a sink that has resumed from a player: the last entry that may be incomplete. Otherwise 0.

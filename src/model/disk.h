@@ -67,11 +67,12 @@ class Disk : public SegmentReader {
 
   /// The record that ends at or after this offset seals its segment.
   [[nodiscard]] virtual std::uint64_t get_segment_bytes() const = 0;
-  /// Writes and syncs in the background; the host polls the node when that ends. Requires the
-  /// state kSynced. Completion also makes every earlier segment durable, and permits the disk to
-  /// compact those segments, so a process never returns to one.
+  /// Writes and syncs in the background; the host polls the node when that ends. Requires a
+  /// state other than kInProgress. Completion also makes every earlier segment durable, and permits
+  /// the disk to compact those segments, so a process never returns to one.
   virtual void start_write(LogWrite write) = 0;
-  /// The state of the last write; kSynced before the first. kFailed is permanent.
+  /// The state of the last write; kSynced before the first. After kFailed, the next write must
+  /// have the same address.
   [[nodiscard]] virtual WriteState get_write_state() const = 0;
 
   [[nodiscard]] virtual std::optional<Marker> read_marker() = 0;

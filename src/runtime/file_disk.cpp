@@ -48,7 +48,7 @@ Result<std::optional<Segment>> FileDisk::read_next_segment(SegmentNumber minimum
 }
 
 void FileDisk::start_write(LogWrite write) {
-  CUELOCK_INVARIANT(state_ == WriteState::kSynced);
+  CUELOCK_INVARIANT(state_ != WriteState::kInProgress);
   CUELOCK_INVARIANT(write.address.offset % kDiskBlockBytes == 0 &&
                     write.blocks.size() % kDiskBlockBytes == 0);
   state_ = WriteState::kInProgress;
@@ -96,7 +96,7 @@ void FileDisk::perform_write(const LogWrite& write) {
     may_extend_ = true;
     state_ = WriteState::kSynced;
   } catch (const std::system_error& error) {
-    // Never retried: after a failed sync the kernel may report success for data that it dropped.
+    // Repeating only the sync could report success for data that the kernel has dropped.
     failure_message_ = fmt::format("cannot write {}: {}", directory_.get_path(number).string(),
                                    error.code().message());
     may_extend_ = false;

@@ -71,7 +71,7 @@ class FileDisk final : public Disk {
   MarkerFile marker_;
   SpillFile spill_file_;
   std::atomic<WriteState> state_ = WriteState::kSynced;
-  /// Written once, before the state becomes kFailed.
+  /// Written before the state becomes kFailed.
   std::string failure_message_;
 
   // Used only by the writer thread.

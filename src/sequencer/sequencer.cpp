@@ -19,6 +19,8 @@ constexpr std::size_t kMaxBatchCount = 2000;
 constexpr Duration kSustainedBatchInterval = 4ms;
 constexpr int kBatchGapDivisor = 6;
 constexpr Duration kMaxReleaseWait = 20ms;
+/// A refusal or a service change waits this long for a cue to release it.
+constexpr Duration kUntimedReleaseDelay = 100ms;
 /// A few requests at once are usually the start of a burst that is arriving through several voters.
 constexpr std::size_t kMinArrayCount = 100;
 constexpr Duration kBurstGap = 300us;
@@ -105,8 +107,7 @@ void Sequencer::stamp_requests(const ForwardedRequests& requests, const StampInp
 
 void Sequencer::append_request(Request request, ShowFrame received_frame,
                                const StampInputs& inputs) {
-  if (std::holds_alternative<ShowPart>(request.command))
-    show_part_index_ = store_.get_log().get_last_index() + 1;
+  const bool is_show_part = std::holds_alternative<ShowPart>(request.command);
   auto operation = stamp_request(std::move(request), received_frame, inputs);
   const auto* refused = std::get_if<RefusedRequest>(&operation);
   // A refusal is final, so it must not rest on reports that have merely not arrived yet. Later
@@ -114,7 +115,13 @@ void Sequencer::append_request(Request request, ShowFrame received_frame,
   if (refused != nullptr && refused->refusal.reason == RefusalReason::kMediaMissing &&
       !media_table_.is_complete())
     return;
-  append_operation(std::move(operation));
+  const bool timed = is_timed(operation);
+  const auto index = append_operation(std::move(operation));
+  if (timed) return;
+  if (untimed_index_ <= release_index_) untimed_deadline_ = context_.now + kUntimedReleaseDelay;
+  // The sink stores each release in one write, so a whole show must not join the next cue's.
+  if (is_show_part) untimed_deadline_ = context_.now;
+  untimed_index_ = index;
 }
 
 void Sequencer::receive_report(NodeId sender, const ReleaseReport& report) {
@@ -178,10 +185,10 @@ void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters) {
   if (!is_accepting()) queued_requests_.clear();
   if (is_batch_due(commit_index)) stamp_batch();
   if (is_round_open()) check_unreleased_requests();
-  // The sink stores each release in one write. A Reschedule keeps a whole show from joining the
-  // next.
-  if (is_round_open() && show_part_index_ > release_index_ &&
-      request_.reschedule_index <= release_index_ && ledger_.get_state().undecided.empty())
+  // Only released entries reach the sink's disk, and a Reschedule releases those before it.
+  if (is_round_open() && untimed_index_ > release_index_ &&
+      request_.reschedule_index <= release_index_ && ledger_.get_state().undecided.empty() &&
+      context_.check_deadline(untimed_deadline_))
     start_round();
   if (is_round_open()) {
     const auto after =

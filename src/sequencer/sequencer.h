@@ -62,7 +62,9 @@ class Sequencer {
   LogIndex release_index_;
   /// `request_.limit` reflects the committed entries up to here.
   LogIndex scanned_index_;
-  LogIndex show_part_index_;
+  /// The last request that is decided without a release, and when to release it anyway.
+  LogIndex untimed_index_;
+  LocalTime untimed_deadline_;
   int miss_count_ = 0;
 
   std::int64_t report_sequence_ = 0;

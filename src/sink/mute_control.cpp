@@ -4,14 +4,16 @@ namespace cuelock {
 namespace {
 
 constexpr Duration kMaxVoterClockError = 50ms;
+/// A stalled voter dates its backlog earlier, possibly to before the start of the era.
+constexpr Duration kMaxBackdating = kRequestTimeout + kMaxVoterClockError;
 
 }  // namespace
 
 void MuteControl::execute_command(bool muted, std::optional<ShowTime> issued_at) {
   // The time of a voter that is still in an earlier era says nothing about the order.
-  if (!issued_at || *issued_at < clock_.get_bound().era)
+  if (!issued_at || *issued_at + kMaxBackdating < clock_.get_bound().era)
     issued_at = clock_.is_running() ? clock_.to_show_time(context_.now) : command_time_;
-  if (*issued_at + kMaxVoterClockError < command_time_) {
+  if (has_command_ && *issued_at + kMaxVoterClockError < command_time_) {
     context_.record_event("stale_mute_command_ignored");
     return;
   }

@@ -149,6 +149,12 @@ void Sink::start_ticks() {
 }
 
 void Sink::follow_log() {
+  // Until the sink can present or release, the timeline would only accumulate the whole history.
+  const auto limit = leader_link_.get_request().limit;
+  if (!presenting_ && !has_current_release() && (limit == LogPosition() || !log_.contains(limit))) {
+    feed_.fold_old_entries();
+    return;
+  }
   timeline_.follow_log(has_current_release() ? store_.get_release().index : LogIndex());
   confirmations_.forget_decided(timeline_.get_decided_index());
 }

@@ -63,6 +63,7 @@ void SinkStore::set_mute(MuteState mute) {
 
 void SinkStore::store_released(const Log* log, const ClockBound& clock_bound) {
   file_.finish_write();
+  file_.retry_failed_write();
   const Log& stored = file_.get_log();
   if (log != nullptr && !file_.is_writing() && stored.get_last_position() < release_ &&
       log->can_attach(release_)) {

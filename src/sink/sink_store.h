@@ -5,7 +5,7 @@
 namespace cuelock {
 
 /// The sink's release, with its marker and its background copy of the released entries. Nothing
-/// waits for the disk, and a failed disk only stops the copy.
+/// waits for the disk, and a failing disk only delays the copy.
 class SinkStore {
  public:
   SinkStore(NodeContext& context, Disk& disk);

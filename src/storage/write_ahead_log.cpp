@@ -10,6 +10,7 @@ namespace {
 /// More entries than are ever between their arrival and the snapshot, so that the cue path reads
 /// none from the disk.
 constexpr std::size_t kResidentIntervalCount = 128;
+constexpr Duration kWriteRetryInterval = 1s;
 
 StoredLog load_spilling_log(const Rig& rig, Disk& disk, std::optional<LogFileTail> stop_at = {}) {
   StoredLog stored{.log = {disk.get_page_store(), kResidentIntervalCount * rig.snapshot_interval}};
@@ -63,6 +64,7 @@ bool WriteAheadLog::finish_write() {
   durable_ = *in_progress_;
   in_progress_.reset();
   before_first_sync_.reset();
+  damage_end_offset_.reset();
   last_sync_duration_ = context_.now - write_start_;
   return true;
 }
@@ -73,16 +75,27 @@ bool WriteAheadLog::is_write_due() const {
 }
 
 void WriteAheadLog::start_write() {
-  if (!is_write_due()) return;
+  if (is_write_due()) write_record();
+}
+
+void WriteAheadLog::retry_failed_write() {
+  if (disk_.get_write_state() != Disk::WriteState::kFailed ||
+      context_.now - write_start_ < kWriteRetryInterval)
+    return;
+  context_.record_event("cue_log_write_retried");
+  write_record();
+}
+
+void WriteAheadLog::write_record() {
   const auto last_index = log_.get_last_index();
   auto tail = durable_.tail;
   LogWrite write{.address = tail.get_address()};
   write.blocks = encode_log_blocks(
       {hard_state_, log_.copy_slice(durable_.last_index, last_index), context_.incarnation}, tail,
       disk_.get_segment_bytes());
-  if (const auto end_offset = std::exchange(damage_end_offset_, std::nullopt)) {
+  if (damage_end_offset_) {
     const auto offset = write.address.offset;
-    write.blocks.resize(std::max(offset + write.blocks.size(), *end_offset) - offset);
+    write.blocks.resize(std::max(offset + write.blocks.size(), *damage_end_offset_) - offset);
     write.orphans_later_segments = true;
   }
   in_progress_ = {hard_state_, last_index, tail};

@@ -50,8 +50,12 @@ class WriteAheadLog {
   [[nodiscard]] bool is_write_due() const;
   /// Starts a write if one is due.
   void start_write();
+  /// Repeats a failed write, at most once a second.
+  void retry_failed_write();
 
  private:
+  void write_record();
+
   NodeContext& context_;
   Disk& disk_;
   Log log_;

@@ -206,3 +206,14 @@ def test_request_id_runs_once_in_each_performance(record, change_index, is_repea
     add_command(record, 30, {"verb": "resume"})
     record.cues[-1]["request_id"] = record.attempts[-1].request["request_id"] = "20"
     assert ("cue_ran_twice" in list_failed_checks(record)) == is_repeated
+
+
+@pytest.mark.parametrize("age_s, is_repeated", [(0, False), (3, True)])
+def test_expired_attempt_does_not_extend_a_performance(record, age_s, is_repeated):
+    add_command(record, 25, {"verb": "end_performance"})
+    for frame in (30, 35):
+        add_command(record, frame, {"verb": "resume"})
+        record.cues[-1]["request_id"] = record.attempts[-1].request["request_id"] = "30"
+    time_ns = -age_s * 10**9
+    record.attempts.append(Attempt("voter-0", record.attempts[-1].request, time_ns, time_ns, None))
+    assert ("cue_ran_twice" in list_failed_checks(record)) == is_repeated

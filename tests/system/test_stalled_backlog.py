@@ -51,8 +51,13 @@ def test_old_mute_before_a_new_level_does_not_undo_a_restore(cluster):
             time.sleep(0.1)
             for command in ("mute", "restore"):
                 assert cluster.send_http_request("sink", "POST", f"/v1/{command}")[0] == 200
-            time.sleep(GO_AGE_S)
+            # In total, just above the 450 ms of "Stalled voters" in docs/configuration.md.
+            time.sleep(0.4)
             client.sendall(add_length_prefix(encode_osc("/surface/all/layer/0/level", 1.0)))
+        time.sleep(GO_AGE_S)
+        # This follows the backlog on its connection.
+        client.sendall(add_length_prefix(encode_osc("/go/2")))
+        cluster.wait_for_playhead(2)
     cluster.wait_for_frame(cluster.get_status()["show_frame"] + 30)
     assert not cluster.get_status()["muted"]
 

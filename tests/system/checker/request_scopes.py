@@ -7,6 +7,9 @@ from collections import defaultdict
 from .media_checks import get_pending_interval
 from .record import PERFORMANCE_VERBS, get_operation
 
+# A voter forwards a request for this long after its arrival.
+REQUEST_TIMEOUT_NS = 2 * 10**9
+
 
 class RequestScopes:
     """Numbers the intervals between changes, and assigns each log entry to one of them."""
@@ -37,13 +40,18 @@ class RequestScopes:
 
     def _find_scope_range(self, request_id, log_index):
         """An entry may precede a change with a lower index if both were pending together."""
-        send_times = [
-            attempt.sent_at_ns
-            for attempt in self._groups.get(request_id, [])
-            if not (attempt.is_final or attempt.status == "refused")
-            or attempt.reply.get("log_index") == log_index
-        ]
         min_scope = max_scope = bisect_left(self._changes, (log_index,))
+        if max_scope == 0:
+            return 0, 0
+        logged_after_ns, _ = get_pending_interval(self._groups[self._changes[max_scope - 1][1]])
+
+        def may_have_logged_entry(attempt):
+            if attempt.is_final or attempt.status == "refused":
+                return attempt.reply.get("log_index") == log_index
+            return attempt.replied_at_ns + REQUEST_TIMEOUT_NS >= logged_after_ns
+
+        attempts = filter(may_have_logged_entry, self._groups.get(request_id, []))
+        send_times = [attempt.sent_at_ns for attempt in attempts]
         while min_scope > 0:
             _, acknowledged_at_ns = get_pending_interval(
                 self._groups[self._changes[min_scope - 1][1]]

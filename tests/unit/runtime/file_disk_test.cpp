@@ -104,13 +104,15 @@ TEST_P(FileDiskTest, DestructorFinishesTheWriteInProgress) {
 }
 
 TEST_P(FileDiskTest, FullDiskFailsOnlyTheWriteThatDoesNotFit) {
-  const FileSizeLimit limit(32 * kDiskBlockBytes);
+  std::optional<FileSizeLimit> limit(32 * kDiskBlockBytes);
   open_disk();
   EXPECT_EQ(write_blocks(0, make_blocks('a', 31)), kSynced);
   EXPECT_EQ(write_blocks(31, make_blocks('b')), kSynced);
   ASSERT_EQ(write_blocks(32, make_blocks('c')), kFailed);
   EXPECT_THAT(disk->get_failure_message(), testing::HasSubstr("00000000.log: File too large"));
-  EXPECT_THROW(disk->start_write({{}, make_blocks('d')}), std::logic_error);
+  limit.reset();
+  EXPECT_EQ(write_blocks(32, make_blocks('d')), kSynced);
+  EXPECT_EQ(reopen_and_read_data(), make_blocks('a', 31) + make_blocks('b') + make_blocks('d'));
 }
 
 TEST_P(FileDiskTest, UnusableDirectoryFailsTheFirstWrite) {

@@ -111,6 +111,10 @@ TEST_F(SinkRecoveryTest, FullDiskRaisesAnAlarmAndFramesContinue) {
   EXPECT_TRUE(get_status(get_leader()).frame_log_failing);
   EXPECT_EQ(presented_record_.cue_sequence, 30);
   EXPECT_EQ(blank_count_, 0);
+
+  get_disk(sink_).clear_faults();
+  advance_time(2s);
+  EXPECT_EQ(get_disk(sink_).get_synced_log().log.get_last_index(), get_status(sink_).release_index);
 }
 
 TEST_F(SinkRecoveryTest, WholeRigResumesAtALaterFrameAfterPowerLoss) {

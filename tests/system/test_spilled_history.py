@@ -1,0 +1,140 @@
+"""Voters, players and the sink catch up under load when most of the log is in spill files."""
+
+import random
+import shutil
+import signal
+
+from harness import faults, recording
+from harness.waiting import wait_until
+
+# Voters and the sink keep the last 8,192 entries in memory.
+HISTORY_CUE_COUNT = 40_000
+# These cues precede the history in the log, and fall due during it and the faults.
+SCHEDULED_DELAYS_FRAMES = range(6, 900, 6)
+
+
+def start_load_with_scheduled_cues(show):
+    """Returns the final replies to the scheduled cues."""
+    show.cluster.lower_voter_priority()
+    show.start_load()
+    show.acknowledge_play_cue(show.cluster.surfaces)
+    generator = random.Random(1)
+    return show.retry_requests(
+        [
+            show.workload.make_cue(show.console, generator, delay_frames=delay_frames)
+            for delay_frames in SCHEDULED_DELAYS_FRAMES
+        ]
+    )
+
+
+def acknowledge_history(show):
+    generator, acknowledged_count = random.Random(0), 0
+
+    def send_burst():
+        nonlocal acknowledged_count
+        replies = show.retry_requests(show.workload.make_burst(show.console, generator))
+        acknowledged_count += sum(reply["status"] == "acknowledged" for reply in replies)
+        return acknowledged_count >= HISTORY_CUE_COUNT
+
+    wait_until(send_burst, f"{HISTORY_CUE_COUNT} acknowledged cues")
+
+
+def wait_for_recovery(show):
+    show.cluster.wait_for_redundancy()
+    show.workload.wait_for_acknowledgements()
+
+
+def wait_for_stored_history(show, name):
+    expected_ids = {item.request_id for item in show.console.attempts if item.is_released}
+    directory = show.cluster.get_data_directory(name)
+    wait_until(
+        lambda: any(directory.glob("cues/*.log"))
+        and expected_ids <= recording.read_stored_ids(show.cluster, name),
+        f"every released request on the disk of {name}",
+    )
+
+
+def restart_both_players(show):
+    cluster, surface = show.cluster, show.cluster.surfaces[0]
+    cluster.wait_for_standby(surface)
+    with show.permit_blanks([surface]), faults.kill_nodes(show, cluster.get_players(surface)):
+        cluster.wait_for_surface(surface, lambda state: state["dark"], "the dark state")
+
+
+def replace_cue_log(cluster, name, disk, old_directory):
+    directory = cluster.get_data_directory(name) / "cues"
+    if disk in ("empty", "old"):
+        shutil.rmtree(directory)
+    if disk == "old":
+        shutil.copytree(old_directory / "cues", directory)
+    if disk == "damaged":
+        path = directory / "00000000.log"
+        content = bytearray(path.read_bytes())
+        content[content.index(b"console", len(content.rstrip(b"\0")) // 2)] ^= 1
+        path.write_bytes(content)
+
+
+def check_promises(show):
+    assert show.check_promises().totals["acknowledged"] >= HISTORY_CUE_COUNT
+    request_ids = {cue["request_id"] for cue in show.record.cues}
+    for voter, stored_ids in show.record.stored_ids.items():
+        assert not request_ids - stored_ids, f"{voter} lacks exported cues"
+
+
+def test_nodes_catch_up_with_any_disk(unstarted_show):
+    show, cluster = unstarted_show, unstarted_show.cluster
+    scheduled_replies = start_load_with_scheduled_cues(show)
+    with faults.kill_nodes(show, ["sink", "voter-0"]):
+        old_directories = {name: cluster.copy_data_directory(name) for name in ("sink", "voter-0")}
+    acknowledge_history(show)
+    for reply in scheduled_replies[::2]:
+        show.resolve_request(target_request_id=reply["request_id"], max_delay_frames=3600)
+    for disk in ("intact", "old", "damaged", "empty"):
+        print(f"{disk} disk")
+        with faults.kill_nodes(show, ["sink", "voter-0", *cluster.players]):
+            cluster.delete_markers(["sink", "voter-0"])
+            for name, old_directory in old_directories.items():
+                replace_cue_log(cluster, name, disk, old_directory)
+        wait_for_recovery(show)
+        wait_for_stored_history(show, "sink")
+        with faults.kill_nodes(show, cluster.voters):
+            # The sink is the only source of the log.
+            restart_both_players(show)
+            with faults.kill_nodes(show, ["sink"]):
+                replace_cue_log(cluster, "sink", disk, old_directories["sink"])
+            for _ in range(2):
+                faults.force_takeovers(show, cluster.surfaces)
+        wait_for_recovery(show)
+        wait_for_stored_history(show, "sink")
+    with faults.erase_nodes(show, cluster.voters):
+        cluster.delete_markers(cluster.voters)
+    check_promises(show)
+
+
+def test_nodes_catch_up_from_a_sink_with_a_full_disk(unstarted_show):
+    show, cluster = unstarted_show, unstarted_show.cluster
+    cluster.move_data_to_tmpfs("sink")
+    start_load_with_scheduled_cues(show)
+    show.record.sink_runs[-1].has_full_disk = True
+    with faults.fill_disk(show, "sink"):
+        acknowledge_history(show)
+        with faults.erase_nodes(show, cluster.voters):
+            restart_both_players(show)
+        wait_for_recovery(show)
+    wait_for_stored_history(show, "sink")
+    # The restarted sink has the whole log, but no space for a spill file.
+    with faults.kill_nodes(show, cluster.voters):
+        show.end_nodes(["sink"], signal.SIGTERM)
+        with faults.fill_disk(show, "sink"):
+            show.start_nodes(["sink"])
+            show.record.sink_runs[-1].has_full_disk = True
+            restart_both_players(show)
+    wait_for_recovery(show)
+    show.end_nodes(["voter-0"])
+    cluster.move_data_to_tmpfs("voter-0")
+    with faults.fill_disk(show, "voter-0"):
+        show.start_nodes(["voter-0"])
+        assert cluster.wait_for_exit("voter-0") == 1
+        assert "No space left on device" in cluster.get_log_path("voter-0").read_text()
+    show.start_nodes(["voter-0"])
+    check_promises(show)
