@@ -71,7 +71,7 @@ RehearsalResult Rehearsal::finish_show(const TickObserver& tick_observer,
   const auto report = unwrap_result(verify_recording(
       get_config(), {.observe_tick = observe_tick, .observe_request = request_observer}));
   const auto term_starts = status.term == initial_status_.term
-                               ? std::vector<LogIndex>()
+                               ? std::vector<LogPosition>()
                                : read_term_starts(get_config(), initial_status_.release_index);
   return {
       .report = report,

@@ -27,19 +27,20 @@ std::string find_cause(TimeInterval interval, std::span<const InjectedFault> fau
 
 }  // namespace
 
-std::vector<LogIndex> read_term_starts(const ClusterConfig& config, LogIndex after_index) {
+std::vector<LogPosition> read_term_starts(const ClusterConfig& config, LogIndex after_index) {
   DamageList damage;  // The verifier reports it.
   const auto logs = unwrap_result(read_cluster_logs(config, damage));
   const auto& log = *std::ranges::max_element(logs.voters, {}, &Log::get_last_position);
-  std::vector<LogIndex> indexes;
+  std::vector<LogPosition> positions;
   for (auto index = std::max(after_index, log.get_base().index) + 1; index <= log.get_last_index();
        ++index) {
-    if (log.get_position(index).term != log.get_position(index - 1).term) indexes.push_back(index);
+    const auto position = log.get_position(index);
+    if (position.term != log.get_position(index - 1).term) positions.push_back(position);
   }
-  return indexes;
+  return positions;
 }
 
-std::vector<std::int64_t> list_spurious_election_costs(std::span<const LogIndex> term_starts,
+std::vector<std::int64_t> list_spurious_election_costs(std::span<const LogPosition> term_starts,
                                                        std::span<const InjectedFault> faults,
                                                        std::span<const ClientAttempt> attempts,
                                                        const TickSummaries& ticks, const Rig& rig) {
@@ -48,12 +49,11 @@ std::vector<std::int64_t> list_spurious_election_costs(std::span<const LogIndex>
   auto tick = ticks.begin();
   for (const auto term_start : term_starts) {
     // The interruption ended in the period before the first tick with a release of the new term.
-    while (tick != ticks.end() && tick->second.release_index < term_start) ++tick;
+    while (tick != ticks.end() && tick->second.release_index < term_start.index) ++tick;
     if (tick == ticks.end()) break;
     const auto end = tick->second.nominal_start;
     if (std::ranges::any_of(faults, [&](const InjectedFault& fault) {
-          return fault.causes_election && fault.interval.start <= end &&
-                 fault.interval.end >= end - period;
+          return fault.interval.start <= end && term_start.term <= fault.final_term;
         })) {
       continue;
     }

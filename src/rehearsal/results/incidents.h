@@ -11,18 +11,19 @@ struct InjectedFault {
   std::string description;
   /// From the injection until the cluster is healthy again.
   TimeInterval interval;
-  bool causes_election = false;
+  /// For a fault that causes elections, the term after them; otherwise 0.
+  Term final_term;
 };
 
-/// For each term that has an entry after `after_index`, the index of its first entry. The cluster
-/// must have been stopped.
-[[nodiscard]] std::vector<LogIndex> read_term_starts(const ClusterConfig& config,
-                                                     LogIndex after_index);
+/// For each term that has an entry after `after_index`, the position of its first entry. The
+/// cluster must have been stopped.
+[[nodiscard]] std::vector<LogPosition> read_term_starts(const ClusterConfig& config,
+                                                        LogIndex after_index);
 
 /// One element per leader change that no fault caused: the most frames by which a cue that was
 /// unanswered at the time missed its lead.
 [[nodiscard]] std::vector<std::int64_t> list_spurious_election_costs(
-    std::span<const LogIndex> term_starts, std::span<const InjectedFault> faults,
+    std::span<const LogPosition> term_starts, std::span<const InjectedFault> faults,
     std::span<const ClientAttempt> attempts, const TickSummaries& ticks, const Rig& rig);
 
 /// One line per run of consecutive defective ticks that have the same cause. Ticks before the first

@@ -52,8 +52,8 @@ TimeInterval run_trial(Rehearsal& rehearsal, LeaderFault fault, const LoadPatter
   cluster.sleep_until(fault_time + kMinFaultDuration);
   rehearsal.wait_for_replies();
   end_fault(cluster, fault, leader);
-  rehearsal.expect_election(before.term);
-  rehearsal.record_fault({"a leader fault", {fault_time, read_monotonic_clock()}, true});
+  const auto after = rehearsal.expect_election(before.term);
+  rehearsal.record_fault({"a leader fault", {fault_time, read_monotonic_clock()}, after.term});
   return interval;
 }
 

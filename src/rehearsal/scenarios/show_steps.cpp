@@ -170,7 +170,7 @@ void kill_leader_in_burst(Rehearsal& rehearsal) {
   const auto after = rehearsal.expect_election(before.term);
   print_event(rehearsal, "       {} is the leader; {} has restarted and caught up",
               rig.get_node_name(after.leader.value()), rig.get_node_name(leader));
-  rehearsal.record_fault({"a killed leader", {start, read_monotonic_clock()}, true});
+  rehearsal.record_fault({"a killed leader", {start, read_monotonic_clock()}, after.term});
 }
 
 void restart_empty_standby(Rehearsal& rehearsal) {
@@ -225,9 +225,10 @@ void stop_voter_majority(Rehearsal& rehearsal) {
         return judged.verdict == Verdict::kPresented && judged.record.show_frame == due_frame;
       });
   rehearsal.wait_for_replies();
+  const auto after = cluster.wait_until_healthy();
   print_event(rehearsal, "       The voters have resumed; {} is the leader",
-              rig.get_node_name(cluster.wait_until_healthy().leader.value()));
-  rehearsal.record_fault({"a stopped majority", {start, read_monotonic_clock()}, true});
+              rig.get_node_name(after.leader.value()));
+  rehearsal.record_fault({"a stopped majority", {start, read_monotonic_clock()}, after.term});
 }
 
 void cut_off_minority(Rehearsal& rehearsal) {
@@ -249,8 +250,8 @@ void cut_off_minority(Rehearsal& rehearsal) {
 
   rehearsal.record_cut_off({.voters = minority, .interval = interval});
   rehearsal.wait_for_replies();
-  rehearsal.expect_election(before.term);
-  rehearsal.record_fault({"a cut-off minority", {start, read_monotonic_clock()}, true});
+  const auto after = rehearsal.expect_election(before.term);
+  rehearsal.record_fault({"a cut-off minority", {start, read_monotonic_clock()}, after.term});
 }
 
 }  // namespace cuelock

@@ -28,8 +28,8 @@ struct IncidentsTest : testing::Test {
   }
 
   [[nodiscard]] std::vector<std::int64_t> list_costs() const {
-    return list_spurious_election_costs(std::array{LogIndex(7)}, faults, attempts, ticks,
-                                        make_test_rig(2));
+    return list_spurious_election_costs(std::array{LogPosition{Term(3), LogIndex(7)}}, faults,
+                                        attempts, ticks, make_test_rig(2));
   }
 
   TickSummaries ticks;
@@ -46,10 +46,13 @@ TEST_F(IncidentsTest, ElectionCostsTheLongestDelayOfAnUnansweredCue) {
 }
 
 TEST_F(IncidentsTest, OnlyAConcurrentVoterFaultExplainsAnElection) {
-  faults = {{"earlier", {LocalTime(0ms), LocalTime(100ms)}, true},
-            {"concurrent", {LocalTime(150ms), LocalTime(300ms)}, false}};
+  faults = {{"earlier", {LocalTime(0ms), LocalTime(100ms)}, Term(2)},
+            {"concurrent", {LocalTime(150ms), LocalTime(300ms)}}};
   EXPECT_THAT(list_costs(), ElementsAre(0));
-  faults[1].causes_election = true;
+  faults[1].final_term = Term(3);
+  EXPECT_THAT(list_costs(), IsEmpty());
+  // The cluster can be healthy before the first release of the term.
+  faults[1].interval.end = LocalTime(160ms);
   EXPECT_THAT(list_costs(), IsEmpty());
 }
 
