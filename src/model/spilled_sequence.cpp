@@ -9,6 +9,8 @@ namespace {
 
 /// Precedes each element of a page.
 using ElementLength = std::uint32_t;
+/// More than one answer to a fetch, so that the page size does not limit the rate of a catch-up.
+constexpr std::size_t kPrefetchBytes = 256U << 10U;
 
 }  // namespace
 
@@ -34,10 +36,12 @@ SharedBytes SpilledSequence::read_bytes(std::int64_t offset) const {
 }
 
 std::int64_t SpilledSequence::prefetch_elements(std::int64_t offset) const {
+  if (pages_.empty()) return size_;
+  const auto page_count = static_cast<std::ptrdiff_t>(kPrefetchBytes / store_->get_page_bytes());
   const auto first = find_page(offset);
-  const auto end = std::ranges::next(first, kPrefetchedPageCount, pages_.end());
+  const auto end = std::ranges::next(first, page_count, pages_.end());
   // As many pages again are read ahead, so that a sequential reader waits only once.
-  const auto readahead_end = std::ranges::next(end, kPrefetchedPageCount, pages_.end());
+  const auto readahead_end = std::ranges::next(end, page_count, pages_.end());
   bool loaded = true;
   for (auto page = first; page != readahead_end; ++page) {
     if (!store_->prefetch_page(page->number) && page < end) loaded = false;

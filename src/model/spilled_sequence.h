@@ -33,12 +33,10 @@ class SpilledSequence {
     return {header, std::move(bytes)};
   }
   /// Starts loading the pages from the element at `offset` on. Returns the end of the range that
-  /// can be read at once: `offset`, `size()`, or the end of kPrefetchedPageCount pages.
+  /// can be read at once: `offset`, `size()`, or the end of at least 256 KiB of pages.
   [[nodiscard]] std::int64_t prefetch_elements(std::int64_t offset) const;
   /// Keeps the first `count` elements.
   void truncate_elements(std::int64_t count);
-
-  static constexpr std::ptrdiff_t kPrefetchedPageCount = 8;
 
  private:
   struct Page {

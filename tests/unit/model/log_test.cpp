@@ -70,16 +70,17 @@ RC_GTEST_PROP(Log, SpillingChangesNoEntry, ()) {
 TEST(Log, PositionsAndPrefetchedEntriesNeedNoDiskRead) {
   MemoryPageStore store;
   Log log(store, 10);
-  log.merge_slice(make_log(std::vector(1000, 1), 100).copy_slice({}, LogIndex(1000)));
-  ASSERT_GT(store.pages.size(), 300);
+  log.merge_slice(make_log(std::vector(10'000, 1), 100).copy_slice({}, LogIndex(10'000)));
+  ASSERT_GT(store.pages.size(), 3000);
   EXPECT_TRUE(log.contains(make_position(1, 500)));
-  EXPECT_EQ(log.prefetch_entries(LogIndex(990)), LogIndex(1000));
+  EXPECT_EQ(log.prefetch_entries(LogIndex(9990)), LogIndex(10'000));
 
   LogIndex after(5);
   EXPECT_EQ(log.prefetch_entries(after), after);
   while (after < log.get_last_index()) {
     const auto last = log.prefetch_entries(after);
-    ASSERT_GT(last, after);
+    ASSERT_GE(last, log.copy_batch(after, log.get_last_index()).back().get_last_index());
+    ASSERT_LT(last - after, 4000);
     after = log.copy_slice(after, last).get_last_index();
   }
   EXPECT_EQ(store.blocking_read_count, 0);
