@@ -207,6 +207,8 @@ struct SinkCommand {
   std::int64_t sequence = 0;
   /// A mute or restore does not override one that was issued later.
   std::optional<ShowTime> issued_at;
+  /// When this copy was sent. It dates the command even if a node lacks the show time.
+  Duration age{};
 };
 
 struct SinkCommandReply {

@@ -11,20 +11,28 @@ class MuteControl {
   MuteControl(NodeContext& context, SinkStore& store, const ReferenceClock& clock)
       : context_(context), store_(store), clock_(clock) {}
 
+  /// The latest time at which `command` can have been issued. It is unset while the command cannot
+  /// be ordered against one that the previous sink process executed.
+  [[nodiscard]] std::optional<LocalTime> find_issue_time(const SinkCommand& command,
+                                                         LocalTime arrival) const;
   /// Commands travel through different voters, so they are ordered by `issued_at`, not by arrival.
-  void execute_command(bool muted, std::optional<ShowTime> issued_at);
+  void execute_command(bool muted, LocalTime issued_at);
   /// Takes over the mute of an earlier sink, unless the marker or an operator has given a state.
   void inherit_mute();
-  /// Mutes if the whole rig has restarted. Called when the clock starts.
-  void mute_after_rig_restart();
+  /// Mutes if the whole rig has restarted.
+  void observe_clock_start();
 
  private:
+  void mark_command_time();
+
   NodeContext& context_;
   SinkStore& store_;
   const ReferenceClock& clock_;
   bool started_with_marker_ = store_.get_marked_tick().has_value();
+  LocalTime start_time_ = context_.now;
   bool has_command_ = false;
-  ShowTime command_time_;
+  /// Of the last command, including those of the previous process.
+  LocalTime command_time_ = kDistantPast;
 };
 
 }  // namespace cuelock

@@ -92,19 +92,16 @@ void Sink::handle_update(const Origin& origin, const FeedUpdate& update) {
 
 void Sink::handle_command(const Origin& origin, const SinkCommand& command) {
   auto& reply = command_replies_[origin.incarnation];
-  if (command.sequence > reply.sequence)
+  if (command.sequence > reply.sequence) {
+    const auto issued_at = mute_.find_issue_time(command, origin.arrival);
+    if (!issued_at) return;  // The voter repeats the command.
     reply = {origin.incarnation, command.sequence,
-             execute_command(command.verb, command.player, command.issued_at)};
+             execute_command(command.verb, command.player, *issued_at)};
+  }
   context_.send_message(origin.node, reply);
 }
 
-bool Sink::execute_local_command(SinkVerb verb, NodeId player, LocalTime arrival) {
-  return execute_command(
-      verb, player,
-      clock_.is_running() ? std::optional(clock_.to_show_time(arrival)) : std::nullopt);
-}
-
-bool Sink::execute_command(SinkVerb verb, NodeId player, std::optional<ShowTime> issued_at) {
+bool Sink::execute_command(SinkVerb verb, NodeId player, LocalTime issued_at) {
   bool executed = true;
   if (verb == SinkVerb::kMute || verb == SinkVerb::kRestore) {
     mute_.execute_command(verb == SinkVerb::kMute, issued_at);
@@ -145,7 +142,7 @@ void Sink::start_ticks() {
   open_tick_ = get_frame_at(context_.now) + 1;
   // A fence rises by at most 2 per tick, so no earlier incarnation has leased a higher epoch.
   switcher_.reset_fences(Epoch(clock_.is_first_start() ? 0 : 2 * open_tick_.value));
-  mute_.mute_after_rig_restart();
+  mute_.observe_clock_start();
 }
 
 void Sink::follow_log() {

@@ -28,7 +28,7 @@ class Sink final : public Node {
   void poll() override;
 
   /// Takes effect on the next tick. Returns false if the player of a kTakeOver could not take over.
-  bool execute_local_command(SinkVerb verb, NodeId player, LocalTime arrival);
+  bool execute_command(SinkVerb verb, NodeId player, LocalTime issued_at);
   [[nodiscard]] ClusterStatus get_status() const;
 
  private:
@@ -36,8 +36,6 @@ class Sink final : public Node {
   void handle_report(const Origin& origin, const PlayerReport& report);
   void handle_command(const Origin& origin, const SinkCommand& command);
   void handle_update(const Origin& origin, const FeedUpdate& update);
-
-  bool execute_command(SinkVerb verb, NodeId player, std::optional<ShowTime> issued_at);
 
   void start_ticks();
   void follow_log();

@@ -5,7 +5,10 @@
 namespace cuelock {
 namespace {
 
-/// The marker's last integer holds the MuteState above the tick.
+/// The marker's last integer holds, from the top: the MuteState; a countdown of ticks from the last
+/// mute command, which ends at 0; and the tick.
+constexpr std::int64_t kMaxCountdown = UINT16_MAX;
+constexpr std::uint64_t kCountdownUnit = std::uint64_t{1} << 40U;
 constexpr std::uint64_t kMuteUnit = std::uint64_t{1} << 56U;
 /// In snapshot intervals. One write of a whole show would delay ticks, so a longer backlog than
 /// the first value is stored in steps of the second.
@@ -43,7 +46,9 @@ SinkStore::SinkStore(NodeContext& context, Disk& disk)
   if (const auto marker = disk.read_marker()) {
     const auto [term, index, tick] = *marker;
     release_ = {Term(term), LogIndex(index)};
-    marked_tick_ = ShowFrame(tick % kMuteUnit);
+    marked_tick_ = ShowFrame(tick % kCountdownUnit);
+    if (const auto countdown = static_cast<std::int64_t>(tick % kMuteUnit / kCountdownUnit))
+      command_tick_ = *marked_tick_ - (kMaxCountdown - countdown);
     file_.get_hard_state().mute = static_cast<MuteState>(tick / kMuteUnit);
   }
 }
@@ -51,9 +56,12 @@ SinkStore::SinkStore(NodeContext& context, Disk& disk)
 void SinkStore::write_marker(LogPosition release, ShowFrame tick) {
   release_ = release;
   marked_tick_ = tick;
+  const auto age = command_tick_ ? tick - *command_tick_ : kMaxCountdown;
+  const auto countdown = kMaxCountdown - std::clamp<std::int64_t>(age, 0, kMaxCountdown);
   disk_.write_marker(Marker{static_cast<std::uint64_t>(release.term.value),
                             static_cast<std::uint64_t>(release.index.value),
-                            tick.value + (static_cast<std::uint64_t>(get_mute()) * kMuteUnit)});
+                            tick.value + (countdown * kCountdownUnit) +
+                                (static_cast<std::uint64_t>(get_mute()) * kMuteUnit)});
 }
 
 void SinkStore::set_mute(MuteState mute) {

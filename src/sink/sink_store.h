@@ -21,6 +21,9 @@ class SinkStore {
   void write_marker(LogPosition release, ShowFrame tick);
   [[nodiscard]] MuteState get_mute() const { return file_.get_hard_state().mute; }
   void set_mute(MuteState mute);
+  /// At or before a recent mute or restore. The next marker includes it.
+  [[nodiscard]] std::optional<ShowFrame> get_command_tick() const { return command_tick_; }
+  void set_command_tick(std::optional<ShowFrame> tick) { command_tick_ = tick; }
   /// Starts storing the hard state and more released entries, unless a write is in progress.
   /// `log` is null while it has incomplete entries; the file then stays a valid lower bound.
   void store_released(const Log* log, const ClockBound& clock_bound);
@@ -32,6 +35,7 @@ class SinkStore {
   WriteAheadLog file_;
   LogPosition release_;
   std::optional<ShowFrame> marked_tick_;
+  std::optional<ShowFrame> command_tick_;
 };
 
 }  // namespace cuelock

@@ -14,9 +14,8 @@ constexpr std::size_t kMaxQueueLength = 2 * kMaxSurfaceCount;
 void SinkCommander::submit_command(std::optional<AttemptId> attempt, SinkVerb verb,
                                    LocalTime issued_at, NodeId player) {
   if (queue_.size() < kMaxQueueLength) {
-    queue_.push_back({attempt,
-                      {verb, player, ++command_count_, clock_.get_show_time(issued_at)},
-                      issued_at + kRequestTimeout});
+    queue_.push_back(
+        {attempt, {verb, player, ++command_count_, clock_.get_show_time(issued_at)}, issued_at});
   } else if (attempt) {
     replies_.push_back({*attempt, {ReplyStatus::kRefused, RefusalReason::kOverloaded}});
   }
@@ -76,9 +75,10 @@ void SinkCommander::poll() {
     mute_repeat_deadline_ = kDistantPast;
     submit_command(std::nullopt, SinkVerb::kInheritMute, context_.now);
   }
-  while (!queue_.empty() && context_.check_deadline(queue_.front().deadline))
+  while (!queue_.empty() && context_.check_deadline(queue_.front().issued_at + kRequestTimeout))
     finish_command({ReplyStatus::kUnconfirmed});
   if (!queue_.empty() && context_.check_interval(next_send_time_, kRetransmitInterval)) {
+    queue_.front().command.age = context_.now - queue_.front().issued_at;
     context_.send_message(context_.rig.get_sink(), queue_.front().command);
   }
 }

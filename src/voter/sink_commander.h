@@ -30,7 +30,7 @@ class SinkCommander {
   struct QueuedCommand {
     std::optional<AttemptId> attempt;
     SinkCommand command;
-    LocalTime deadline;
+    LocalTime issued_at;
   };
 
   void finish_command(Reply reply);
