@@ -12,7 +12,6 @@ std::int64_t count_elapsed_frames(ShowFrame start, ShowFrame frame) {
 
 void ReferenceLayer::execute_action(const Action& action, ShowFrame frame,
                                     const MediaSwitch& media) {
-  set_position(get_position(frame), frame);
   switch (action.type) {
     case ActionType::kPlay:
       if (media.get_frame_count(action.asset) == 0) break;
@@ -55,7 +54,8 @@ void ReferenceLayer::restore_state(const Layer& state, ShowFrame origin, const M
 
 void ReferenceLayer::set_suspended(bool suspended, ShowFrame frame) {
   if (empty()) return;
-  set_position(suspended ? get_media_position(frame) : get_position(frame), frame);
+  if (suspended || clip_.suspended)
+    set_position(suspended ? get_media_position(frame) : get_position(frame), frame);
   clip_.suspended = suspended;
   if (fade_.suspended == suspended) return;
   const auto elapsed_frames = suspended ? count_elapsed_frames(fade_.start_frame, frame) : 0;
