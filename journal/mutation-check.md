@@ -41,3 +41,6 @@ Fourteen more mutants make 38. Two survived 2,000 seeds at first.
 | --- | --- | --- |
 | `sink_serves_projected_log` | It needs an empty sink, no voter and a restarted player at once. | One fault does all three. It also found a real defect. |
 | `commit_only_newest` | With batched requests, it no longer delayed a commit past 7 ms in those seeds. | A leader commits an entry as soon as a majority has reported it. |
+
+An unrelated change of timing later let `snapshot_past_undecided_cues` survive: it needed a snapshot that ended on
+the faulty `Outcome`. The simulator now compares every `settled_frame` with the requests after it.

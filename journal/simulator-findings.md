@@ -241,16 +241,17 @@ cues ran late. It now waits for the 2 s of freewheel. No seed reports this, beca
 after a fault. It was a wrong guess about the first open failure below, and a scenario then confirmed it
 as a separate defect.
 
-## Open
+## Found with real processes after a long history
 
-Both forms of `test_lists_under_mixed_faults_and_loss --full` failed in one run of 48 surfaces on 8 cores.
-Their small forms pass.
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Timecode cues were skipped under steady timecode, twice at 48 surfaces | The test. The log has almost no request or fader level for the same 2.4 s, so the whole test process had paused, probably to collect garbage. | The source is its own process. |
+| Late ticks outside host stalls | [A restarted sink's first ticks](spill-file.md#the-sinks-first-ticks) | Bounded work per tick |
+| After every voter lost its disk, a refused GO fired on its retry, and a service change was gone | Only a timed entry causes a release, and the sink stores only released entries. | The leader releases them with an empty `Reschedule` after 100 ms. A refusal cannot wait for that, because a blocked release is a reason to refuse; the window is a documented limit. |
+| The sink's cue log did not resume after a full disk | A failed write was final, as on a voter, but the sink keeps running. | It repeats the whole write each second. |
+| An old panic undid a restore, just after a start | A stalled voter dates its backlog 2 s earlier. Before the era's start, that read as another era, and so as now. | The era test allows for it. |
 
-- `steady_chase`: at the end of a 30 s loss of the quorum, the leader logged a stop anchor, and a start anchor 40
-  frames later. Three timecode cues were skipped and two ran late. That leader had not just restarted. The test's
-  sender omits frames when it is late and does not record them, so it is unknown whether timecode arrived.
-- `interrupted_chase`: 4 blanks and one tick 17 ms late, outside measured stalls. The probe does not see
-  contention between the nodes, which is the suspected cause.
+The simulator missed these: its code takes no time, and it never erases every voter's disk.
 
 ## Known limits
 

@@ -21,7 +21,7 @@ second time is after its record is made.
 | --- | --- | --- |
 | Transport | A TCP channel beside the feed; one more feed message | The feed. A surface's snapshot is 16 layers plus its scheduled cues, and the simulator covers it for free. A show with tens of thousands of scheduled cues would need a resumable transfer; it now falls back to the sink's log. |
 | Who keeps which surfaces | Every node keeps all; each keeps what it needs | What it needs. The price is that a sink restored from a player cannot serve other surfaces. |
-| Voter state | Snapshot the request table and drop the log; keep the log | Keep it. Every request id must be remembered and the history must stay on a majority's disks, so a voter's snapshot would be as large as its log. [Compacted segments](log-segments.md) remove the overhead instead. A voter's start time and memory grow with the history. |
+| Voter state | Snapshot the request table and drop the log; keep the log | Keep it. Every request id must be remembered and the history must stay on a majority's disks, so a voter's snapshot would be as large as its log. [Compacted segments](log-segments.md) remove the overhead instead. A voter's start time grows with the history; a [spill file](spill-file.md) later took it out of memory. |
 
 The rejected options were not built.
 

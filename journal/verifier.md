@@ -36,8 +36,16 @@ sample media; one run each on an 8-core virtual machine.
 | `verify` | 18 min | 100,000 | 2.9 s | 276 MB |
 | `export frames` | 3 h, 62 million rows | 2,500 | 8.9 s | at most 13 MB |
 
-The target was 100 times real time, so the naive timeline was not optimized. With media that does
-not repeat, the verifier must read every presented media frame once; that case was not measured.
+The target was 100 times real time, so the naive timeline was not optimized. With 40 GB of media,
+however, a night was verified at only 77 times real time. The verifier read 64 KiB at a time, and its direct-mapped cache
+covered 16 GiB. Two designs were timed on a 304 s recording with 40 GB, on 8 cores:
+
+| Design | Cold | Second run | CPU of the cold run |
+| --- | --- | --- | --- |
+| [12 threads read chunks ahead](experiments/verifier-chunk-workers.patch) | 17.5 s | 5.5 s | 42 s; half of a warm run's samples were wake-ups |
+| **One thread reads 4 MiB extents with `O_DIRECT`** | 6.8 s | 8.3 s | 3.2 s |
+
+The cache now covers 48 GiB, so a night reads each byte at most once.
 
 With cue lists, a synthetic three-hour show of 2,500 GOs, each a chain of four cues with a follow,
 took 21.6 s (500 times real time) and 16 MB: one run, on a busy 32-core virtual machine.

@@ -6,6 +6,8 @@
 #include "sim/history_checker.h"
 #include "sim/request_order_check.h"
 #include "sim/resolution_checker.h"
+#include "sim/settled_frame_check.h"
+#include "verify/checks/log_checks.h"
 
 namespace cuelock::sim {
 namespace {
@@ -88,6 +90,7 @@ void Simulation::check_show_control() {
     for (const auto& operation : logged.get_operations())
       ++coverage_.verb_counts[get_verb_name(operation.verb)];
   }
+  check_settled_frames(verify::select_authoritative_log(log.evidence.logs), interpreter);
   ResolutionChecker resolutions(cluster_.get_rig(), interpreter);
   resolutions.check_log();
   for (const auto voter : cluster_.get_voters()) {
