@@ -249,9 +249,13 @@ as a separate defect.
 | Late ticks outside host stalls | [A restarted sink's first ticks](spill-file.md#the-sinks-first-ticks) | Bounded work per tick |
 | After every voter lost its disk, a refused GO fired on its retry, and a service change was gone | Only a timed entry causes a release, and the sink stores only released entries. | The leader releases them with an empty `Reschedule` after 100 ms. A refusal cannot wait for that, because a blocked release is a reason to refuse; the window is a documented limit. |
 | The sink's cue log did not resume after a full disk | A failed write was final, as on a voter, but the sink keeps running. | It repeats the whole write each second. |
-| An old panic undid a restore, just after a start | A stalled voter dates its backlog 2 s earlier. Before the era's start, that read as another era, and so as now. | The era test allows for it. |
+| An old panic undid a restore, just after a start | A stalled voter dates its backlog 2 s earlier. Before the era's start, that read as another era, and so as now. | A command carries its age, and the sink orders by its own clock. |
+| An old mute undid a restore after a restart of the sink | The time of the last command was only in memory. | It is in the marker. Without a marker, a command from before the start is `unconfirmed`. It took three outside checks to find all these cases. |
 
-The simulator missed these: its code takes no time, and it never erases every voter's disk.
+Seed 9641134 was a fault of the verifier: its reference let a fade start a restored clip whose first frame was
+still ahead. The players were right.
+
+The simulator missed the faults in the table: its code takes no time, and it never erases every voter's disk.
 
 ## Known limits
 

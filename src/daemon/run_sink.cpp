@@ -21,9 +21,8 @@ void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& lo
     const auto input = hub.take_input();
     std::vector<AttemptReply> replies;
     for (const auto& [id, verb, player, arrival] : input.sink_commands) {
-      replies.push_back({id, sink.execute_command(verb, player, arrival)
-                                 ? Reply{ReplyStatus::kAcknowledged}
-                                 : Reply{ReplyStatus::kRefused, RefusalReason::kNoStandby}});
+      replies.push_back(
+          {id, make_command_reply(verb, sink.execute_command(verb, player, arrival))});
     }
     sink.poll();
     hub.deliver_replies(std::move(replies));

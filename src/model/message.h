@@ -13,6 +13,7 @@
 #include "model/log.h"
 #include "model/operation.h"
 #include "model/playback_state.h"
+#include "model/reply.h"
 #include "model/status.h"
 #include "model/timecode_reading.h"
 
@@ -210,6 +211,13 @@ struct SinkCommand {
   /// When this copy was sent. It dates the command even if a node lacks the show time.
   Duration age{};
 };
+
+/// A mute or restore that this sink has not executed may have been executed by the previous one.
+[[nodiscard]] inline Reply make_command_reply(SinkVerb verb, bool executed) {
+  if (executed) return {ReplyStatus::kAcknowledged};
+  if (verb == SinkVerb::kTakeOver) return {ReplyStatus::kRefused, RefusalReason::kNoStandby};
+  return {ReplyStatus::kUnconfirmed};
+}
 
 struct SinkCommandReply {
   Incarnation sender;

@@ -17,16 +17,18 @@ std::optional<LocalTime> MuteControl::find_issue_time(const SinkCommand& command
   return std::min(time, clock_.to_local_time(*command.issued_at));
 }
 
-void MuteControl::execute_command(bool muted, LocalTime issued_at) {
+bool MuteControl::execute_command(bool muted, LocalTime issued_at) {
+  if (!started_with_marker_ && issued_at < start_time_) return false;
   if (issued_at + kMaxVoterClockError < command_time_) {
     context_.record_event("stale_mute_command_ignored");
-    return;
+    return true;
   }
   command_time_ = issued_at;
   has_command_ = true;
   context_.record_event(muted ? "muted" : "restored");
   mark_command_time();
   store_.set_mute(muted ? MuteState::kRequested : MuteState::kOff);
+  return true;
 }
 
 void MuteControl::mark_command_time() {

@@ -104,7 +104,7 @@ void Sink::handle_command(const Origin& origin, const SinkCommand& command) {
 bool Sink::execute_command(SinkVerb verb, NodeId player, LocalTime issued_at) {
   bool executed = true;
   if (verb == SinkVerb::kMute || verb == SinkVerb::kRestore) {
-    mute_.execute_command(verb == SinkVerb::kMute, issued_at);
+    executed = mute_.execute_command(verb == SinkVerb::kMute, issued_at);
   } else if (verb == SinkVerb::kInheritMute) {
     mute_.inherit_mute();
   } else {

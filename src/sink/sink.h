@@ -27,7 +27,7 @@ class Sink final : public Node {
   void receive_message(const Origin& origin, const Message& message) override;
   void poll() override;
 
-  /// Takes effect on the next tick. Returns false if the player of a kTakeOver could not take over.
+  /// Takes effect on the next tick. Returns whether it was executed; see make_command_reply.
   bool execute_command(SinkVerb verb, NodeId player, LocalTime issued_at);
   [[nodiscard]] ClusterStatus get_status() const;
 

@@ -30,8 +30,7 @@ void SinkCommander::receive_reply(Incarnation sink, const SinkCommandReply& repl
     muted_generation_ = get_host_generation(sink);
     mute_repeat_deadline_ = context_.now + kMuteRepeatTimeout;
   }
-  finish_command(reply.executed ? Reply{ReplyStatus::kAcknowledged}
-                                : Reply{ReplyStatus::kRefused, RefusalReason::kNoStandby});
+  finish_command(make_command_reply(queue_.front().command.verb, reply.executed));
 }
 
 void SinkCommander::observe_sink(Incarnation sink, const SinkStatus& status) {
