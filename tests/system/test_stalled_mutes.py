@@ -1,18 +1,22 @@
-"""An old mute or panic does not undo a restore when the stall overlaps the start of a node."""
+"""A mute, restore or panic that is delayed over the start of a node undoes no later command."""
 
 import signal
 import time
 from contextlib import ExitStack, closing
+from types import SimpleNamespace
 
 import pytest
 
-from harness.pipelining import PIPELINE_TYPES
+from harness import faults
+from harness.pipelining import PIPELINE_TYPES, HttpPipeline
 from harness.protocols import add_length_prefix, encode_osc
 from harness.waiting import wait_until
 from test_stalled_inputs import connect_osc_tcp
 
 # Exceeds the 50 ms of "Mute" in docs/cue-lists.md. A panic mutes 100 ms after its arrival.
 COMMAND_AGES_S = {"mute": 0.07, "panic": 0.17}
+REBOOT_COMMAND_AGE_S = 0.2
+REBOOT_OUTAGE_S = 0.6
 # Exceeds the 450 ms of "Stalled voters" in docs/configuration.md.
 LONG_STALL_S = 0.5
 
@@ -34,6 +38,18 @@ def acknowledge_command(cluster, name, command):
 
 def wait_for_sink(cluster, is_presenting):
     cluster.wait_for_status(lambda status: status["presenting"] or not is_presenting, "the start")
+
+
+def wait_for_old_commands(cluster):
+    cluster.wait_for_redundancy()
+    cluster.wait_for_frame(cluster.get_status()["show_frame"] + 30)
+
+
+def assert_new_commands_apply(cluster, voter):
+    for command in ("mute", "restore"):
+        acknowledge_command(cluster, voter, command)
+        is_muted = cluster.get_status()["muted"]
+        assert is_muted == (command == "mute"), f"the new {command} had no effect"
 
 
 @pytest.mark.parametrize(
@@ -81,10 +97,44 @@ def test_old_command_does_not_undo_a_restore(
         cluster.signal_nodes([voter], signal.SIGCONT)
         for pipeline in pipelines:
             pipeline.receive_replies()
-        cluster.wait_for_redundancy()
-        cluster.wait_for_frame(cluster.get_status()["show_frame"] + 30)
+        wait_for_old_commands(cluster)
     assert not cluster.get_status()["muted"], f"the old {command} undid the restore"
-    for new_command in ("mute", "restore"):
-        acknowledge_command(cluster, voter, new_command)
-        is_muted = cluster.get_status()["muted"]
-        assert is_muted == (new_command == "mute"), f"the new {new_command} had no effect"
+    assert_new_commands_apply(cluster, voter)
+
+
+@pytest.mark.parametrize(
+    "inject_fault, protocol, old_command, has_disk",
+    [
+        (faults.pause_nodes, "udp", "restore", True),
+        (faults.isolate_nodes, "http", "mute", False),
+        (faults.isolate_nodes, "http", "panic", True),
+    ],
+)
+def test_rebooted_sink_does_not_run_an_old_command(
+    start_controlled_cluster, inject_fault, protocol, old_command, has_disk
+):
+    cluster = start_controlled_cluster(voter_count=3)
+    leader, _, voter = cluster.list_voters_leader_first()
+    is_muted = old_command == "restore"
+    with closing(HttpPipeline(cluster, voter)) as pipeline, cluster.connect_osc(voter) as client:
+        with inject_fault(SimpleNamespace(cluster=cluster), [voter]):
+            time.sleep(0.01)
+            if protocol == "http":
+                pipeline.send_request(f"/v1/{old_command}", {})
+            else:
+                client.send_message(f"/{old_command}")
+            time.sleep(REBOOT_COMMAND_AGE_S)
+            acknowledge_command(cluster, "sink", "mute" if is_muted else "restore")
+            cluster.wait_for_status(lambda status: status["muted"] == is_muted, "muted", leader)
+            time.sleep(0.05)
+            cluster.end_nodes(["sink"], signal.SIGKILL)
+            cluster.delete_markers(["sink"])
+            if not has_disk:
+                cluster.replace_data_directory("sink")
+            time.sleep(REBOOT_OUTAGE_S)
+            cluster.start_nodes(["sink"])
+            status = cluster.wait_for_status(lambda status: status["presenting"], "a frame")
+            assert status["muted"] == is_muted, "the reboot changed muted"
+        wait_for_old_commands(cluster)
+    assert cluster.get_status()["muted"] == is_muted, f"the old {old_command} took effect"
+    assert_new_commands_apply(cluster, voter)
