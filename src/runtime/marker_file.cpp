@@ -3,7 +3,9 @@
 #include <sys/file.h>
 
 #include <atomic>
+#include <thread>
 
+#include "base/time.h"
 #include "system/system_call.h"
 
 namespace cuelock {
@@ -11,6 +13,9 @@ namespace {
 
 constexpr std::uint64_t kMarkerFormatVersion = 1;
 constexpr std::uint64_t kNoSlot = 2;
+/// The kernel may release the lock of a killed process some time after it has been reaped.
+constexpr int kLockRetryCount = 100;
+constexpr Duration kLockRetryInterval = 5ms;
 
 }  // namespace
 
@@ -24,8 +29,10 @@ struct MarkerFile::Content {
 
 MarkerFile::MarkerFile(const std::filesystem::path& path)
     : mapping_(path, sizeof(Content)), content_(static_cast<Content*>(mapping_.get_address())) {
-  check_system_call(::flock(mapping_.get_descriptor(), LOCK_EX | LOCK_NB),
-                    "another process runs this node and has locked " + path.string());
+  const auto try_lock = [&] { return ::flock(mapping_.get_descriptor(), LOCK_EX | LOCK_NB); };
+  for (int count = 0; count < kLockRetryCount && try_lock() != 0; ++count)
+    std::this_thread::sleep_for(kLockRetryInterval);
+  check_system_call(try_lock(), "another process runs this node and has locked " + path.string());
 
   // A new file has version 0. Losing the marker of an unknown version is as safe as a reboot.
   if (content_->version != kMarkerFormatVersion) {

@@ -21,7 +21,7 @@ bool MuteControl::execute_command(bool muted, LocalTime issued_at) {
   if (!started_with_marker_ && issued_at < start_time_) return false;
   if (issued_at + kMaxVoterClockError < command_time_) {
     context_.record_event("stale_mute_command_ignored");
-    return true;
+    return has_command_;
   }
   command_time_ = issued_at;
   has_command_ = true;
@@ -45,7 +45,11 @@ void MuteControl::inherit_mute() {
 
 void MuteControl::observe_clock_start() {
   if (has_command_) return mark_command_time();
-  if (const auto tick = store_.get_command_tick(); tick && clock_.is_inherited()) {
+  if (!started_with_marker_) {
+    // The next process must not run a command from before this one either.
+    command_time_ = start_time_;
+    mark_command_time();
+  } else if (const auto tick = store_.get_command_tick(); tick && clock_.is_inherited()) {
     command_time_ =
         std::min(clock_.to_local_time(context_.rig.frame_rate.get_frame_start(*tick)), start_time_);
   }

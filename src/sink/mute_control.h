@@ -16,7 +16,7 @@ class MuteControl {
   [[nodiscard]] std::optional<LocalTime> find_issue_time(const SinkCommand& command,
                                                          LocalTime arrival) const;
   /// Commands travel through different voters, so they are ordered by `issued_at`, not by arrival.
-  /// Returns false, and does nothing, if the order was lost with the marker.
+  /// Returns false, and does nothing, if an earlier process may have run a later one.
   [[nodiscard]] bool execute_command(bool muted, LocalTime issued_at);
   /// Takes over the mute of an earlier sink, unless the marker or an operator has given a state.
   void inherit_mute();
