@@ -250,12 +250,27 @@ as a separate defect.
 | After every voter lost its disk, a refused GO fired on its retry, and a service change was gone | Only a timed entry causes a release, and the sink stores only released entries. | The leader releases them with an empty `Reschedule` after 100 ms. A refusal cannot wait for that, because a blocked release is a reason to refuse; the window is a documented limit. |
 | The sink's cue log did not resume after a full disk | A failed write was final, as on a voter, but the sink keeps running. | It repeats the whole write each second. |
 | An old panic undid a restore, just after a start | A stalled voter dates its backlog 2 s earlier. Before the era's start, that read as another era, and so as now. | A command carries its age, and the sink orders by its own clock. |
-| An old mute undid a restore after a restart of the sink | The time of the last command was only in memory. | It is in the marker. Without a marker, a command from before the start is `unconfirmed`. It took three outside checks to find all these cases. |
+| An old mute undid a restore after a restart of the sink | The time of the last command was only in memory. | It is in the marker. Without a marker, a command from before the start is `unconfirmed`. A reboot and then a crash needed one more rule. It took four outside checks to find these cases. |
 
 Seed 9641134 was a fault of the verifier: its reference let a fade start a restored clip whose first frame was
 still ahead. The players were right.
 
 The simulator missed the faults in the table: its code takes no time, and it never erases every voter's disk.
+
+## Open
+
+One `pytest --full` run of commit 833a126 had three failures.
+
+- `test_sink_restarts_during_a_chase`: a sink that restarted with 45,000 cues took a show time that was 51 ms off.
+  It needed 0.9 s to get its clock. The guess is that it accepted one delayed sample when its 100 ms of collection ended.
+- `test_nodes_catch_up_with_any_disk`: `unconfirmed` replies named surfaces that the checker takes for working.
+  The host stalled for 9 s in that run. It is not diagnosed.
+- `test_old_sink_returns_after_an_election`: the old sink presented one more cue at frame 13 than the final log has.
+  The only cue for that frame was refused and never acknowledged, which matches a release just after the cut: a
+  limit of agreement that the test does not allow for.
+
+[Two tests](experiments/lost-restore-tests.patch) show a restore that is undone. The sink acknowledges before it
+syncs, and a voter that missed a restore repeats its mute to a spare.
 
 ## Known limits
 
