@@ -259,6 +259,8 @@ The simulator missed the faults in the table: its code takes no time, and it nev
 
 ## Open
 
+Seed 9844578 runs a timecode cue 30 ms before its trigger. It is not diagnosed.
+
 One `pytest --full` run of commit 833a126 had three failures.
 
 - `test_sink_restarts_during_a_chase`: a sink that restarted with 45,000 cues took a show time that was 51 ms off.

@@ -7,10 +7,12 @@ says nothing about disk contention; `media_recovery` does.
 | --- | --- |
 | 1 | Aborted after 2.5 minutes: `nft` was missing. Scenarios now check for it at the start. |
 | 2 | Aborted after 7 minutes with 56 blank ticks: a cue that the script needs was `unconfirmed`. The script now fires it again. The kernel reported 690 s of steal time, so the machine was replaced. |
-| 3 | [Complete](../docs/performance.md#a-whole-night). It had 12 takeover events in its first 10 minutes and 21,676 takeovers in all, as steal time grew to 5,340 s. |
+| 3 | Complete, with 432 s of host stalls. It had 12 takeover events in its first 10 minutes and 21,676 takeovers in all, as steal time grew to 5,340 s. |
 
 Unexplained: 1,120 of the 3,418 defective ticks fell in cuts of a minority, which are a small part of the
 time. All were in measured stalls, so the cut or the load that follows it may cause stalls.
 
-Voters and the sink grew by about 15 MiB, in line with [keeping the whole log](snapshots.md). Flat memory
-needs a snapshot of the request table, which has not been tried. The verifier has not been profiled on this recording.
+Voters and the sink grew by about 15 MiB, which led to the [spill file](spill-file.md).
+
+[A fourth run](../docs/performance.md#a-whole-night) used 8 cores and a real disk, because that host had far less steal time. It had 101 defective ticks
+against 3,418, and none fell in a cut. So a quiet host matters more than cores, and the cuts do not cause stalls by themselves.
