@@ -259,7 +259,7 @@ The simulator missed the faults in the table: its code takes no time, and it nev
 
 ## Open
 
-Seed 9844578 runs a timecode cue 30 ms before its trigger. It is not diagnosed.
+Seeds 9844578 and 9925777 each run a cue of steady timecode about 30 ms before its trigger. They are not diagnosed.
 
 One `pytest --full` run of commit 833a126 had three failures.
 

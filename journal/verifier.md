@@ -45,7 +45,8 @@ covered 16 GiB. Two designs were timed on a 304 s recording with 40 GB, on 8 cor
 | [12 threads read chunks ahead](experiments/verifier-chunk-workers.patch) | 17.5 s | 5.5 s | 42 s; half of a warm run's samples were wake-ups |
 | **One thread reads 4 MiB extents with `O_DIRECT`** | 6.8 s | 8.3 s | 3.2 s |
 
-The cache now covers 48 GiB, so a night reads each byte at most once.
+The cache now covers 48 GiB, so a night reads each byte at most once. It then reached 96 times real time. In a
+profile of the first 25 s, the thread waited for half of the time, and the lookup of digests took 30% of the rest.
 
 With cue lists, a synthetic three-hour show of 2,500 GOs, each a chain of four cues with a follow,
 took 21.6 s (500 times real time) and 16 MB: one run, on a busy 32-core virtual machine.
