@@ -271,6 +271,9 @@ One `pytest --full` run of commit 833a126 had three failures.
   The only cue for that frame was refused and never acknowledged, which matches a release just after the cut: a
   limit of agreement that the test does not allow for.
 
+`test_cue_log_resumes_after_each_full_disk` failed in one of two runs after the sink began to flush its log at a
+clean stop. It failed between the last stop and the restart, where it checks the hash chain. It is not diagnosed.
+
 [Two tests](experiments/lost-restore-tests.patch) show a restore that is undone. The sink acknowledges before it
 syncs, and a voter that missed a restore repeats its mute to a spare.
 

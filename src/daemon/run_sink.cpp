@@ -3,6 +3,7 @@
 #include "runtime/file_disk.h"
 #include "runtime/frame_log_writer.h"
 #include "sink/sink.h"
+#include "system/clock.h"
 
 namespace cuelock {
 
@@ -28,6 +29,11 @@ void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& lo
     hub.deliver_replies(std::move(replies));
     if (input.status_requested) hub.deliver_status(sink.get_status());
   });
+  // With its whole log, a restarted sink can serve players while no voter runs.
+  constexpr Duration kFlushTimeout = 500ms;
+  const auto deadline = read_monotonic_clock() + kFlushTimeout;
+  while (sink.store_released() && read_monotonic_clock() < deadline)
+    std::this_thread::sleep_for(1ms);
 }
 
 }  // namespace cuelock

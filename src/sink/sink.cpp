@@ -168,8 +168,7 @@ void Sink::close_due_ticks() {
     const auto presented = presenting_ ? present_tick(lateness) : SurfaceSet();
     confirmations_.close_tick(open_tick_, presented, switcher_.get_dark_surfaces());
     switcher_.discard_tick(open_tick_);
-    store_.store_released(feed_.get_partial_index() == LogIndex() ? &log_ : nullptr,
-                          clock_.get_bound());
+    store_released();
     announcer_.start_tick();
     ++open_tick_;
     repair_count_ = 0;
@@ -177,6 +176,12 @@ void Sink::close_due_ticks() {
   // The leader logs frames before presentation starts, and a new era must not begin before them.
   if (const auto tick = store_.get_marked_tick(); tick && *tick < open_tick_ - 1)
     store_.write_marker(store_.get_release(), open_tick_ - 1);
+}
+
+bool Sink::store_released() {
+  store_.store_released(feed_.get_partial_index() == LogIndex() ? &log_ : nullptr,
+                        clock_.is_running() ? clock_.get_bound() : store_.get_clock_bound());
+  return store_.is_writing();
 }
 
 bool Sink::is_warm_up_over() {

@@ -29,6 +29,8 @@ class Sink final : public Node {
 
   /// Takes effect on the next tick. Returns whether it was executed; see make_command_reply.
   bool execute_command(SinkVerb verb, NodeId player, LocalTime issued_at);
+  /// Starts storing released entries, as each tick does. Returns whether a write is in progress.
+  bool store_released();
   [[nodiscard]] ClusterStatus get_status() const;
 
  private:

@@ -17,6 +17,8 @@ class SinkStore {
   [[nodiscard]] const Log& get_stored_log() const { return file_.get_log(); }
   [[nodiscard]] ClockBound get_clock_bound() const { return file_.get_hard_state().clock_bound; }
 
+  [[nodiscard]] bool is_writing() const { return file_.is_writing(); }
+
   /// Must precede any use or announcement of `release`, and the presentation of `tick`.
   void write_marker(LogPosition release, ShowFrame tick);
   [[nodiscard]] MuteState get_mute() const { return file_.get_hard_state().mute; }
