@@ -272,7 +272,7 @@ One `pytest --full` run of commit 833a126 had three failures.
   limit of agreement that the test does not allow for.
 
 `test_cue_log_resumes_after_each_full_disk` failed in one of two runs after the sink began to flush its log at a
-clean stop. It failed between the last stop and the restart, where it checks the hash chain. It is not diagnosed.
+clean stop. Its hash chain was intact, but the log had only 3.4 MB, and the test requires a sealed segment.
 
 [Two tests](experiments/lost-restore-tests.patch) show a restore that is undone. The sink acknowledges before it
 syncs, and a voter that missed a restore repeats its mute to a spare.
