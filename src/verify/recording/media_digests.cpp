@@ -21,7 +21,7 @@ std::uint64_t VersionDigests::get_digest(MediaPosition position) {
   }
   const auto [chunk, offset] = manifest_.locate_frame(position);
   const auto extent_index = layout_.get_extent_index(chunk);
-  if (!cache_[extent_index]) load_extent(extent_index);
+  if (!cache_[extent_index] || !cache_[extent_index]->is_used) load_extent(extent_index);
   CachedExtent& cached = *cache_[extent_index];
   const auto chunk_index = chunk.index % kChunksPerExtent;
   if (!cached.hashed_chunks[chunk_index]) load_chunk(chunk, cached);
@@ -39,21 +39,44 @@ void VersionDigests::CachedExtent::hash_chunk(std::size_t chunk_index, std::stri
   hashed_chunks.set(chunk_index);
 }
 
-void VersionDigests::load_extent(std::size_t extent_index) {
+void VersionDigests::CachedExtent::hash_extent(const ChunkReader& reader, const Extent& extent,
+                                               ExtentBuffer& buffer) {
+  const ChunkMask damage = reader.check_extent(extent, buffer);
+  const std::string_view bytes(buffer.get_bytes(extent).data(), extent.size);
+  for (std::size_t index = 0; index < extent.count_chunks(); ++index) {
+    if (!damage[index]) hash_chunk(index, bytes.substr(index * kChunkBytes, kChunkBytes));
+  }
+}
+
+std::shared_ptr<VersionDigests::CachedExtent> VersionDigests::insert_extent(
+    std::size_t extent_index) {
   eviction_queue_.push_back(extent_index);
   if (eviction_queue_.size() > kMaxCachedExtentCount) {
     cache_[eviction_queue_.front()].reset();
     eviction_queue_.pop_front();
   }
-  cache_[extent_index] = std::make_unique<CachedExtent>();
-  if (!open_reader()) return;
+  return cache_[extent_index] = std::make_shared<CachedExtent>();
+}
+
+void VersionDigests::load_extent(std::size_t extent_index) {
   const Extent extent = layout_.get_extent(extent_index);
-  const ChunkMask damage = reader_->check_extent(extent, extent_buffer_);
-  const std::string_view bytes(extent_buffer_.get_bytes(extent).data(), extent.size);
-  for (std::size_t index = 0; index < extent.count_chunks(); ++index) {
-    if (!damage[index])
-      cache_[extent_index]->hash_chunk(index, bytes.substr(index * kChunkBytes, kChunkBytes));
+  const ChunkId next{extent.first.asset, extent.first.index + kChunksPerExtent};
+  // This comes first, because it may evict the extent at `extent_index`.
+  if (open_reader() && layout_.contains(next) && !cache_[extent_index + 1]) {
+    const auto cached = insert_extent(extent_index + 1);
+    cached->is_loading = true;
+    read_ahead_thread_.post_task([this, cached, next, reader = reader_] {
+      cached->hash_extent(*reader, layout_.make_extent(next, kChunksPerExtent), read_ahead_buffer_);
+      cached->is_loading = false;
+      cached->is_loading.notify_one();
+    });
   }
+  if (!cache_[extent_index]) {
+    const auto cached = insert_extent(extent_index);
+    if (reader_) cached->hash_extent(*reader_, extent, extent_buffer_);
+  }
+  cache_[extent_index]->is_loading.wait(true);
+  cache_[extent_index]->is_used = true;
 }
 
 void VersionDigests::load_chunk(ChunkId chunk, CachedExtent& cached) {

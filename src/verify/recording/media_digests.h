@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <deque>
 #include <map>
 #include <memory>
@@ -10,6 +11,7 @@
 #include "config/cluster_config.h"
 #include "media/chunk_reader.h"
 #include "model/devices.h"
+#include "system/worker_thread.h"
 
 namespace cuelock::verify {
 
@@ -25,17 +27,23 @@ class VersionDigests {
 
  private:
   /// 96 MiB of digests for 48 GiB of media.
-  static constexpr std::size_t kMaxCachedExtentCount = 12'288;
+  static constexpr std::size_t kMaxCachedExtentCount = (std::size_t{48} << 30U) / kExtentBytes;
 
   struct CachedExtent {
+    /// While it is set, the read-ahead thread owns `hashed_chunks` and `digests`.
+    std::atomic<bool> is_loading = false;
+    bool is_used = false;
     ChunkMask hashed_chunks;
     std::array<std::array<std::uint64_t, kFramesPerChunk>, kChunksPerExtent> digests{};
 
     /// A short last frame is padded with zeros.
     void hash_chunk(std::size_t chunk_index, std::string_view bytes);
+    /// Hashes the chunks that are valid in the copy of `reader`.
+    void hash_extent(const ChunkReader& reader, const Extent& extent, ExtentBuffer& buffer);
   };
 
-  /// Hashes the chunks that are valid in the current player's copy.
+  std::shared_ptr<CachedExtent> insert_extent(std::size_t extent_index);
+  /// Also starts reading the next extent of the asset.
   void load_extent(std::size_t extent_index);
   /// Tries the copy of every player.
   void load_chunk(ChunkId chunk, CachedExtent& cached);
@@ -46,13 +54,15 @@ class VersionDigests {
   Manifest manifest_;
   std::vector<NodeId> players_;
   std::size_t player_index_ = 0;
-  std::unique_ptr<ChunkReader> reader_;
+  std::shared_ptr<ChunkReader> reader_;
   std::unique_ptr<ChunkBuffer> buffer_ = std::make_unique<ChunkBuffer>();
   ExtentBuffer extent_buffer_;
   ChunkLayout layout_;
-  std::vector<std::unique_ptr<CachedExtent>> cache_;  ///< By extent index.
+  std::vector<std::shared_ptr<CachedExtent>> cache_;  ///< By extent index.
   std::deque<std::size_t> eviction_queue_;
   std::optional<Error> error_;
+  ExtentBuffer read_ahead_buffer_;
+  WorkerThread read_ahead_thread_{"read-ahead"};
 };
 
 /// Hashes the frames of every media version, whose manifest it reads on first use.
