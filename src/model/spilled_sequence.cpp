@@ -74,10 +74,7 @@ std::vector<SharedBytes> SpilledSequence::read_elements(PageIterator page) const
   auto bytes = page == pages_.end() ? SharedBytes(open_page_) : store_->read_page(page->number);
   std::vector<SharedBytes> elements;
   while (bytes.size() > 0) {
-    ElementLength length = 0;
-    bytes.take_prefix(sizeof length)
-        .get_view()
-        .copy(reinterpret_cast<char*>(&length), sizeof length);
+    const auto length = take_value<ElementLength>(bytes);
     elements.push_back(bytes.take_prefix(length));
   }
   return elements;

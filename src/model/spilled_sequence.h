@@ -26,10 +26,7 @@ class SpilledSequence {
   template <typename Header>
   [[nodiscard]] std::pair<Header, SharedBytes> read_element(std::int64_t offset) const {
     auto bytes = read_bytes(offset);
-    Header header{};
-    bytes.take_prefix(sizeof header)
-        .get_view()
-        .copy(reinterpret_cast<char*>(&header), sizeof header);
+    const auto header = take_value<Header>(bytes);
     return {header, std::move(bytes)};
   }
   /// Starts loading the pages from the element at `offset` on. Returns the end of the range that
@@ -46,6 +43,12 @@ class SpilledSequence {
   };
   using PageIterator = std::vector<Page>::const_iterator;
 
+  template <typename Value>
+  [[nodiscard]] static Value take_value(SharedBytes& bytes) {
+    Value value{};
+    bytes.take_prefix(sizeof value).get_view().copy(reinterpret_cast<char*>(&value), sizeof value);
+    return value;
+  }
   void append_bytes(std::string_view header, std::string_view body);
   [[nodiscard]] SharedBytes read_bytes(std::int64_t offset) const;
   /// The end iterator denotes `open_page_`.

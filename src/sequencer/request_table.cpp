@@ -87,7 +87,7 @@ void RequestTable::spill_records(LogIndex end) {
     auto& shard = shards_[get_shard_index(key)];
     if (shard.resident.erase(key) > 0) {
       CUELOCK_INVARIANT(spilled_.size() < UINT32_MAX);
-      shard.spilled_numbers[find_tag(key)] = static_cast<std::uint32_t>(spilled_.size());
+      shard.spilled_numbers[find_slot(key).tag] = static_cast<std::uint32_t>(spilled_.size());
     }
     spilled_.append_element(
         SpilledRecordHeader{key, record.fingerprint, record.decision_index, record.is_cue ? 1 : 0},
@@ -111,10 +111,9 @@ const RequestRecord* RequestTable::find_record(const WideHash& id_hash, std::int
                                                std::int64_t last_scope) const {
   for (auto scope = last_scope; scope >= first_scope; --scope) {
     const auto key = make_key(id_hash, scope);
-    const auto& [resident, spilled_numbers] = shards_[get_shard_index(key)];
+    const auto& resident = shards_[get_shard_index(key)].resident;
     if (const auto found = resident.find(key); found != resident.end()) return found->second;
-    if (const auto found = spilled_numbers.find(find_tag(key)); found != spilled_numbers.end())
-      return &read_record(found->second);
+    if (const auto number = find_slot(key).number) return &read_record(*number);
   }
   return nullptr;
 }
@@ -129,13 +128,13 @@ const RequestRecord& RequestTable::read_record(RecordNumber number) const {
   return loaded_record_;
 }
 
-RequestTable::Tag RequestTable::find_tag(const WideHash& key) const {
+RequestTable::Slot RequestTable::find_slot(const WideHash& key) const {
   const auto& numbers = shards_[get_shard_index(key)].spilled_numbers;
   for (auto tag = static_cast<Tag>(key.front());; ++tag) {
     const auto found = numbers.find(tag);
-    if (found == numbers.end() ||
-        spilled_.read_element<SpilledRecordHeader>(found->second).first.key == key)
-      return tag;
+    if (found == numbers.end()) return {tag};
+    if (spilled_.read_element<SpilledRecordHeader>(found->second).first.key == key)
+      return {tag, found->second};
   }
 }
 

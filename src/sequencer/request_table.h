@@ -68,6 +68,11 @@ class RequestTable {
   };
   /// 32 bits of a key or, if another key has taken them, the next free value.
   using Tag = std::uint32_t;
+  struct Slot {
+    Tag tag = 0;
+    /// Unset if the tag is free.
+    std::optional<RecordNumber> number;
+  };
   struct Shard {
     boost::unordered_flat_map<WideHash, const RequestRecord*, KeyHash> resident;
     boost::unordered_flat_map<Tag, std::uint32_t> spilled_numbers;
@@ -78,8 +83,8 @@ class RequestTable {
   [[nodiscard]] static std::size_t get_shard_index(const WideHash& key) {
     return key.back() % kShardCount;
   }
-  /// The tag that `key` has or would get. It reads a record only if 40 bits of its key match.
-  [[nodiscard]] Tag find_tag(const WideHash& key) const;
+  /// The slot that `key` has or would get. It reads a record only if 40 bits of its key match.
+  [[nodiscard]] Slot find_slot(const WideHash& key) const;
 
   SpilledSequence spilled_;
   mutable RequestRecord loaded_record_;

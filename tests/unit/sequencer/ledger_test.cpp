@@ -1,25 +1,12 @@
 #include "sequencer/ledger.h"
 
-#include <gtest/gtest.h>
-
-#include "support/core_fixtures.h"
+#include "support/ledger_fixture.h"
 
 namespace cuelock::fixtures {
 namespace {
 
-struct SpillingLedgerTest : testing::Test {
-  Rig rig = make_rig();
-  NodeContext context{rig};
-  Log log;
-  MemoryPageStore page_store;
-  Ledger ledger{context, log, page_store};
-  Term term{1};
-
+struct SpillingLedgerTest : LedgerFixture {
   void SetUp() override { rig.snapshot_interval = 1; }
-  void append_operation(const Operation& operation) {
-    log.append_entry(encode_entry(term, operation));
-    ledger.follow_log();
-  }
   /// Enough to spill every earlier record.
   void append_decided_cues() {
     for (int count = 0; count < 400; ++count) {

@@ -1,31 +1,18 @@
 #include "sequencer/stamping.h"
 
-#include <gtest/gtest.h>
-
-#include "storage/memory_page_store.h"
-#include "support/core_fixtures.h"
-#include "wire/operation_codec.h"
+#include "support/ledger_fixture.h"
 
 namespace cuelock::fixtures {
 namespace {
 
 /// Starts with a full schedule: 20 cues of 1,000 actions at frame 1,000.
-struct ScheduleLimitTest : testing::Test {
-  Rig rig = make_rig();
-  NodeContext context{rig};
-  Log log;
-  MemoryPageStore page_store;
-  Ledger ledger{context, log, page_store};
+struct ScheduleLimitTest : LedgerFixture {
   MediaTable media_table{context};
   ShowFrame frame{10};
 
   void SetUp() override {
     for (int index = 0; index < 20; ++index)
       ASSERT_EQ(schedule_cue(std::to_string(index)), RefusalReason::kNone);
-  }
-  void append_operation(const Operation& operation) {
-    log.append_entry(encode_entry(Term(1), operation));
-    ledger.follow_log();
   }
   RefusalReason submit_request(const Request& request) {
     append_operation(stamp_request(

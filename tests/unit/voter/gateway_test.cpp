@@ -1,20 +1,12 @@
 #include "voter/gateway.h"
 
-#include <gtest/gtest.h>
-
-#include "storage/memory_page_store.h"
-#include "support/core_fixtures.h"
+#include "support/ledger_fixture.h"
 
 namespace cuelock::fixtures {
 namespace {
 
 /// Starts with an array of 5,000 cues from the console "flood", of which some must wait.
-struct GatewayOverloadTest : testing::Test {
-  Rig rig = make_rig();
-  NodeContext context{rig};
-  Log log;
-  MemoryPageStore page_store;
-  Ledger ledger{context, log, page_store};
+struct GatewayOverloadTest : LedgerFixture {
   Gateway gateway{context, ledger};
   AttemptId last_attempt;
 
@@ -36,13 +28,12 @@ struct GatewayOverloadTest : testing::Test {
     for (const auto& forwarded : gateway.poll({})) {
       SharedBytes payloads(forwarded.payloads);
       for (const auto size : forwarded.sizes) {
-        log.append_entry(encode_entry(
-            Term(1), StampedRequest{decode_request_bytes(payloads.take_prefix(size).get_view())}));
+        append_operation(
+            StampedRequest{decode_request_bytes(payloads.take_prefix(size).get_view())});
       }
     }
     const auto count = log.get_last_index() - previous_index;
-    log.append_entry(encode_entry(Term(1), Outcome{log.get_last_index()}));
-    ledger.follow_log();
+    append_operation(Outcome{log.get_last_index()});
     EXPECT_TRUE(gateway.poll({.term = Term(log.get_last_index().value)}).empty());
     return count;
   }
