@@ -39,12 +39,14 @@ struct DeliveredMessage {
   std::shared_ptr<const Message> message;
 };
 
-/// A frame of rolling timecode, at its true start.
+/// A frame of timecode, at its true start.
 struct TimecodeFrame {
   std::string source;
   Timecode timecode;
   /// It is the first frame after a start or a jump.
   bool after_jump = false;
+  /// The following frames repeat this one, and are not reported.
+  bool is_stopped = false;
 };
 
 /// Sees every effect of every node at the moment it happens. An observer may kill or pause the node

@@ -37,11 +37,24 @@ Duration TimecodeChecker::get_lock_duration() const {
 
 void TimecodeChecker::observe_timecode(const TimecodeFrame& frame) {
   SourceHistory& source = sources_[frame.source];
+  if (frame.is_stopped) {
+    source.stopped_frame = StoppedFrame{frame.timecode, cluster_.get_time()};
+    return;
+  }
   if (frame.after_jump) source.jumps.push_back(frame.timecode);
   source.last_timecode = frame.timecode;
   const auto time = source.last_frame_time = cluster_.get_time();
   Sample sample{frame.timecode, cluster_.get_show_time(time)};
   const auto origin = sample.start - frame.timecode.get_elapsed_time();
+  const auto jitter_window = kJitterFrameCount * get_frame_rate(frame.timecode.rate).get_period();
+  if (const auto stopped = std::exchange(source.stopped_frame, std::nullopt)) {
+    // A reader cannot distinguish the first stopped frame from a rolling one.
+    const auto age = time - stopped->time;
+    const auto delay =
+        age - (frame.timecode.get_elapsed_time() - stopped->timecode.get_elapsed_time());
+    if (age < jitter_window + kTimingAllowance && delay > Duration() && delay <= kMaxJitterStep)
+      source.origins.push_back(origin - delay);
+  }
   const auto step = origin - std::exchange(source.last_origin, origin);
   if (frame.after_jump || abs(step) > 500us) {
     if (!frame.after_jump) source.steps.push_back(frame.timecode);
@@ -52,8 +65,7 @@ void TimecodeChecker::observe_timecode(const TimecodeFrame& frame) {
       if (origin - earlier <= kMaxJitterStep)
         source.jitter_delay = std::max(source.jitter_delay, origin - earlier);
     }
-    source.jitter_end = time + get_lock_duration() +
-                        (kJitterFrameCount * get_frame_rate(frame.timecode.rate).get_period());
+    source.jitter_end = time + get_lock_duration() + jitter_window;
   }
   if (time < source.jitter_end) sample.jitter_delay = source.jitter_delay;
   auto& origins = source.origins;
@@ -67,6 +79,16 @@ void TimecodeChecker::observe_timecode(const TimecodeFrame& frame) {
         source.last_frame_time > time + (kCatchUpTimeout / 2))
       source.steady_samples.push_back(sample);
   });
+}
+
+void TimecodeChecker::observe_tick(const ClosedTick& /*tick*/) {
+  if (std::exchange(has_tick_, true)) return;
+  // Until the first tick, Cluster::get_show_time lacks its offset.
+  const auto offset = cluster_.get_show_time(GlobalTime()).time_since_epoch();
+  for (auto& [name, source] : sources_) {
+    source.last_origin += offset;
+    for (auto& origin : source.origins) origin += offset;
+  }
 }
 
 void TimecodeChecker::observe_message(NodeId /*sender*/, NodeId /*destination*/,

@@ -17,6 +17,7 @@ class TimecodeChecker final : public Observer {
   explicit TimecodeChecker(Cluster& cluster) : cluster_(cluster) { cluster.add_observer(*this); }
 
   void observe_timecode(const TimecodeFrame& frame) override;
+  void observe_tick(const ClosedTick& tick) override;
   void observe_message(NodeId sender, NodeId destination, const Message& message,
                        std::optional<GlobalTime> arrival) override;
   /// `shows` is ResolutionChecker::get_shows. Returns the number of cues whose frame was checked.
@@ -32,7 +33,13 @@ class TimecodeChecker final : public Observer {
     Duration jitter_delay{};
   };
 
+  struct StoppedFrame {
+    Timecode timecode;
+    GlobalTime time;
+  };
+
   struct SourceHistory {
+    std::optional<StoppedFrame> stopped_frame;
     std::vector<Timecode> jumps;
     /// At a dropped label, a small step can amount to a jump for a list of another rate.
     std::vector<Timecode> steps;
@@ -59,6 +66,7 @@ class TimecodeChecker final : public Observer {
   [[nodiscard]] Duration get_lock_duration() const;
 
   Cluster& cluster_;
+  bool has_tick_ = false;
   std::set<ShowTime> eras_{ShowTime()};
   std::map<std::string, SourceHistory> sources_;
   std::map<CueName, std::vector<ShowFrame>> executions_;

@@ -22,13 +22,13 @@ void TimecodeSource::interrupt_reader(std::size_t rank, Duration duration) {
 
 void TimecodeSource::start_signal(Timecode position, std::int64_t increment) {
   cut_signal();
-  frame_ = {frame_.source, position, true};
+  frame_ = {frame_.source, position, true, increment == 0};
   extra_delay_ = {};
   emit_frame(increment);
 }
 
 void TimecodeSource::emit_frame(std::int64_t increment) {
-  if (increment != 0) cluster_.report_timecode(frame_);
+  if (!frame_.is_stopped || frame_.after_jump) cluster_.report_timecode(frame_);
   deliver_reading(true);
   const Duration period = get_frame_rate(frame_.timecode.rate).get_period();
   const Duration delay =

@@ -7,7 +7,8 @@ constexpr int kConfirmingFrameCount = 3;
 /// Less than one frame of any rate, so a corrupted label never agrees with its neighbours.
 constexpr Duration kMaxJitter = 25ms;
 /// Delays only make a reading late, so the earliest origin of a window is the best estimate.
-constexpr std::size_t kWindowFrameCount = 32;
+/// It includes the frames of a dropout, during which the source may have stepped.
+constexpr int kWindowFrameCount = 32;
 /// Some senders repeat each frame while they roll.
 constexpr Duration kMinStoppedTime = 60ms;
 /// A source that rolls from a stopped position delivers its first frame within this time.
@@ -22,13 +23,18 @@ ShowTime TimecodeEstimate::get_change_time() const {
   return time - (timecode.get_elapsed_time() - first_timecode.get_elapsed_time());
 }
 
-bool TimecodeFilter::Run::extend_run(Timecode timecode, ShowTime origin) {
-  if (origins.empty() || timecode.rate != first_timecode.rate ||
-      abs(origin - std::ranges::min(origins)) > kMaxJitter)
+bool TimecodeFilter::Run::extend_run(TimecodeRate rate, Sample sample) {
+  const auto window = kWindowFrameCount * get_frame_rate(first_timecode.rate).get_period();
+  while (!samples.empty() && sample.time - samples.front().time >= window) samples.pop_front();
+  if (samples.empty() || rate != first_timecode.rate ||
+      abs(sample.origin - get_origin()) > kMaxJitter)
     return false;
-  origins.push_back(origin);
-  if (origins.size() > kWindowFrameCount) origins.pop_front();
+  samples.push_back(sample);
   return true;
+}
+
+ShowTime TimecodeFilter::Run::get_origin() const {
+  return std::ranges::min(samples, {}, &Sample::origin).origin;
 }
 
 bool TimecodeFilter::add_reading(const TimecodeReading& reading, ShowTime time) {
@@ -45,21 +51,19 @@ bool TimecodeFilter::add_reading(const TimecodeReading& reading, ShowTime time) 
   }
   if (repeat_count_ > 1) return false;
 
-  const auto origin = time - timecode.get_elapsed_time();
-  if (time - estimate_.time > kFreewheelTime) locked_ = {};
-  if (!locked_.extend_run(timecode, origin)) {
-    if (!candidate_.extend_run(timecode, origin)) candidate_ = {timecode, {origin}};
-    if (candidate_.origins.size() < kConfirmingFrameCount) return false;
+  const Sample sample{time, time - timecode.get_elapsed_time()};
+  if (!locked_.extend_run(timecode.rate, sample)) {
+    if (!candidate_.extend_run(timecode.rate, sample)) candidate_ = {timecode, {sample}};
+    if (candidate_.samples.size() < kConfirmingFrameCount) return false;
     locked_ = candidate_;
     const auto gap =
         locked_.first_timecode.get_elapsed_time() - estimate_.timecode.get_elapsed_time();
     if (estimate_.state == TimecodeState::kStopped && gap > Duration() && gap <= kMaxStartGap)
       locked_.first_timecode = estimate_.timecode;
   }
-  candidate_.origins.clear();
+  candidate_.samples.clear();
   estimate_ = {TimecodeState::kRolling, timecode,
-               std::ranges::min(locked_.origins) + timecode.get_elapsed_time(),
-               locked_.first_timecode};
+               locked_.get_origin() + timecode.get_elapsed_time(), locked_.first_timecode};
   return true;
 }
 

@@ -28,13 +28,20 @@ class TimecodeFilter {
   [[nodiscard]] const TimecodeEstimate& get_estimate() const { return estimate_; }
 
  private:
-  /// Readings that agree on the show time of 00:00:00:00.
+  struct Sample {
+    ShowTime time;
+    /// The show time of 00:00:00:00.
+    ShowTime origin;
+  };
+
+  /// Recent readings that agree on their origin.
   struct Run {
     Timecode first_timecode;
-    std::deque<ShowTime> origins;
+    std::deque<Sample> samples;
 
-    /// Returns false, and changes nothing, if the reading does not agree.
-    bool extend_run(Timecode timecode, ShowTime origin);
+    /// Discards expired samples. Adds `sample`, and returns true, if it agrees with the others.
+    bool extend_run(TimecodeRate rate, Sample sample);
+    [[nodiscard]] ShowTime get_origin() const;
   };
 
   TimecodeEstimate estimate_;

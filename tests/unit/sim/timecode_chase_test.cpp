@@ -236,5 +236,20 @@ TEST_F(TimecodeChaseTest, RearmingSoonAfterABackwardTrimRepeatsNoCue) {
   EXPECT_EQ(compute_playback().cue_numbers.size(), 90);
 }
 
+TEST_F(TimecodeChaseTest, ReaderThatReturnsFromADropoutDoesNotUndoATrim) {
+  load_song(120, 120);
+  const auto origin = roll_from(0);
+  advance_time(7ms);
+  source_->roll_from(make_position(0));
+  advance_time(1500ms);
+  source_->interrupt_reader(0, 1800ms);
+  source_->delay_next_frame(20ms);
+  advance_time(4s);
+  const auto frames = compute_playback().cue_frames;
+  ASSERT_EQ(frames.size(), 120);
+  for (std::int64_t index = 60; index < 120; ++index)
+    EXPECT_EQ(frames[index] - origin, (2 * (30 + index)) + 2) << index;
+}
+
 }  // namespace
 }  // namespace cuelock::sim
