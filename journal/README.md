@@ -5,7 +5,7 @@ describe what is built. Rejected designs are in [experiments/](experiments/), as
 
 | Area | Decisions |
 | --- | --- |
-| Protocol | [Who decides that a cue is held](cue-path.md); [Release by the sink, or acting on commit alone](release-or-commit.md); [A standby that always sends, or a timeout and a logged lease](standby-takeover.md); [The sink keeps the show clock](show-clock.md); [Snapshots for players, whole logs for voters](snapshots.md); [Authenticating datagrams](authentication.md) |
+| Protocol | [Who decides that a cue is held](cue-path.md); [Release by the sink, or acting on commit alone](release-or-commit.md); [A standby that always sends, or a timeout and a logged lease](standby-takeover.md); [The sink keeps the show clock](show-clock.md); [The recovery of the sink](sink-recovery.md); [Snapshots for players, whole logs for voters](snapshots.md); [Authenticating datagrams](authentication.md) |
 | Speed | [Getting a burst of 200 cues inside the lead](burst-latency.md); [Taking the cue path towards its roofline](cue-path-latency.md); [Sending a player only its own actions](projected-feed.md); [A lead of two frames](two-frame-lead.md); [Behaviour past the limit](overload.md); [HTTP input path](http-input-path.md); [Control threads](control-threads.md) |
 | Show control | [Where cue lists are evaluated](cue-lists.md); [Reading show files and cue sheets](show-file.md); [Console protocols](console-protocols.md); [The order and age of console input](input-order.md); [Operator console](operator-console.md) |
 | Storage and media | [Preallocating the cue log](log-preallocation.md); [Log segments and compaction](log-segments.md); [Moving the history out of memory](spill-file.md); [Frame log](frame-log.md); [Media cache misses](media-cache.md); [Media verification and repair](media-verification.md) |

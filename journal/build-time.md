@@ -14,3 +14,10 @@ clang-tidy uses a preset without unity sources, which also proves that each file
 On a clean Debian 12, with every download, `scripts/test` now takes 25 minutes: lint 5.4, unit 1.9, ASan 4.8,
 TSan 0.7, models and seeds 0.7, system tests 9.4. The aim of 15 is missed. The system tests run real
 clusters in real time, one at a time, and would be disturbed by a build beside them.
+
+## A faster machine can fail a test
+
+`test_sink_history.py` required 20 timecode cues, which take 3.3 s, but ended the chase as soon as its four
+restarts were done. Once the sink restarted faster, that took about 3 s, and half of the runs had 17 to 19
+cues. The test now has a fifth restart, waits for four cues after each, and keeps the floor.
+A floor on traffic needs a wait that reaches it.

@@ -257,25 +257,28 @@ still ahead. The players were right.
 
 The simulator missed the faults in the table: its code takes no time, and it never erases every voter's disk.
 
-## Open
+## A reader's stale window
 
-Seeds 9844578 and 9925777 each run a cue of steady timecode about 30 ms before its trigger. They are not diagnosed.
+Seeds 9844578 and 9925777 ran a cue of steady timecode 30 ms early. The first guess was a clock step, because the
+sink had restarted in one of them; the trace showed a steady clock. The anchors instead moved forward and back. The jitter
+filter kept its last 32 *readings*, so a reader that returned from a dropout brought back the origin from before
+a step. The window is now 32 *frames* of time. After a longer gap, one reading could have set the origin, but it may be 25 ms late, so
+three must agree again.
 
-One `pytest --full` run of commit 833a126 had three failures.
+Seed 10155722 was the simulator's. A 366 ms sync began just before the end of a slow-disk fault, and the second
+for recovery was counted from that end. The fault now lasts until that sync completes.
 
-- `test_sink_restarts_during_a_chase`: a sink that restarted with 45,000 cues took a show time that was 51 ms off.
-  It needed 0.9 s to get its clock. The guess is that it accepted one delayed sample when its 100 ms of collection ended.
-- `test_nodes_catch_up_with_any_disk`: `unconfirmed` replies named surfaces that the checker takes for working.
-  The host stalled for 9 s in that run. It is not diagnosed.
-- `test_old_sink_returns_after_an_election`: the old sink presented one more cue at frame 13 than the final log has.
-  The only cue for that frame was refused and never acknowledged, which matches a release just after the cut: a
-  limit of agreement that the test does not allow for.
+The next 300,000 seeds had five failures.
 
-`test_cue_log_resumes_after_each_full_disk` failed in one of two runs after the sink began to flush its log at a
-clean stop. Its hash chain was intact, but the log had only 3.4 MB, and the test requires a sealed segment.
+| Seed | Symptom | Cause and fix |
+| --- | --- | --- |
+| 10237209 | A connected player was blank for a tick. | It asked an unreachable voter twice, and the sink only 8 ms after its announcement. No announcer now gets two turns in a row while another waits. |
+| 10295706 | A sink with a damaged log needed over 250 ms to present. | A voter with heavy reordering delivered a few entries at a time, and each delivery postponed the use of the players. Only a whole batch does so now. |
+| 10250181 | A timecode cue was 18 ms early. | The check's: it dated frames before the first tick without the clock's offset, and so missed a step that counts as jitter. |
+| 10357761 | A voter did not answer. | The check's: the request arrived in the same instant as the voter's start, but before it. |
+| 10440019 | A timecode cue was 16 ms early. | The check's: it did not see the frames of a stopped source. One such frame was followed by the next label, 16 ms late, which counts as jitter. |
 
-[Two tests](experiments/lost-restore-tests.patch) show a restore that is undone. The sink acknowledges before it
-syncs, and a voter that missed a restore repeats its mute to a spare.
+[The recovery of the sink](sink-recovery.md) has the defects that real processes found there.
 
 ## Known limits
 

@@ -51,9 +51,10 @@ void SimulatedDisk::start_write(LogWrite write) {
   if (!unsynced_writes_.empty()) sync_writes();  // Those of a killed process.
   write_state_ = WriteState::kInProgress;
   unsynced_writes_.push_back(std::move(write));
-  const auto duration = scheduler_.get_time() < delay_end_
-                            ? random_.draw_duration(min_delay_, max_delay_)
-                            : random_.draw_duration(kMinSyncDuration, max_sync_duration_);
+  const bool is_slow = scheduler_.get_time() < delay_end_;
+  const auto duration = is_slow ? random_.draw_duration(min_delay_, max_delay_)
+                                : random_.draw_duration(kMinSyncDuration, max_sync_duration_);
+  if (is_slow) slow_sync_end_ = scheduler_.get_time() + duration;
   scheduler_.schedule_task(duration, [this, exit_count = exit_count_] {
     if (exit_count == exit_count_) complete_write();
   });
@@ -111,6 +112,7 @@ void SimulatedDisk::load_synced_log() {
 }
 
 void SimulatedDisk::handle_process_exit() {
+  slow_sync_end_ = std::min(slow_sync_end_, scheduler_.get_time());
   page_store_ = MemoryPageStore(page_store_.page_bytes);
   if (write_state_ == WriteState::kInProgress) {
     auto& write = unsynced_writes_.back();

@@ -46,7 +46,9 @@ class SimulatedDisk final : public Disk {
   [[nodiscard]] MemorySegments read_log() const;
 
   [[nodiscard]] bool is_failing() const { return scheduler_.get_time() < failure_end_; }
-  [[nodiscard]] GlobalTime get_fault_end() const { return std::max(delay_end_, failure_end_); }
+  [[nodiscard]] GlobalTime get_fault_end() const {
+    return std::max({delay_end_, slow_sync_end_, failure_end_});
+  }
   /// What would survive a power loss now.
   [[nodiscard]] const StoredLog& get_synced_log() const { return synced_log_; }
   /// The synced log before each `replace_content`.
@@ -79,6 +81,8 @@ class SimulatedDisk final : public Disk {
   Duration min_delay_{};
   Duration max_delay_{};
   GlobalTime delay_end_;
+  /// A sync that starts before `delay_end_` can end after it.
+  GlobalTime slow_sync_end_;
   GlobalTime failure_end_;
 };
 

@@ -193,9 +193,8 @@ GlobalTime TimingChecker::get_voter_recovery_time() const {
   GlobalTime end;
   for (const auto voter : cluster_.get_voters()) {
     auto& host = cluster_.get_host(voter);
-    // A slow sync may outlast its fault.
     end = std::max({end, host.get_process_fault_end() + kCatchUpTimeout,
-                    host.get_disk().get_fault_end() + kRecoveryTimeout});
+                    host.get_disk().get_fault_end() + kCatchUpTimeout});
     for (const auto peer : cluster_.get_voters()) {
       end = std::max(end, cluster_.get_network().get_fault_end(voter, peer) + kCatchUpTimeout);
     }
@@ -205,6 +204,7 @@ GlobalTime TimingChecker::get_voter_recovery_time() const {
 
 void TimingChecker::observe_request(const Attempt& attempt) {
   first_attempts_.try_emplace(attempt.request.request_id, attempt.id);
+  if (!cluster_.get_host(attempt.voter).is_running()) return;
   cluster_.get_scheduler().schedule_task(kReplyTimeout, [this, &attempt] {
     const auto fault_end = cluster_.get_host(attempt.voter).get_process_fault_end();
     if (!attempt.reply && fault_end <= attempt.sent_at) {

@@ -91,8 +91,8 @@ std::string format_message(const OutputReport& report) {
 }
 
 std::string format_message(const SinkCommand& command) {
-  constexpr std::array kVerbNames{"mute",  "restore", "take_over",
-                                  "drain", "undrain", "inherit_mute"};
+  constexpr std::array kVerbNames{"mute",    "restore",      "take_over",      "drain",
+                                  "undrain", "inherit_mute", "inherit_restore"};
   return fmt::format("SinkCommand {} player={} sequence={}",
                      kVerbNames.at(static_cast<std::size_t>(command.verb)), command.player.value,
                      command.sequence);
@@ -273,8 +273,9 @@ void Tracer::observe_level(const Action& action) {
 }
 
 void Tracer::observe_timecode(const TimecodeFrame& frame) {
+  const auto* suffix = frame.after_jump ? " jump" : "";
   write_line(fmt::format("timecode {} {}{}", frame.source, format_timecode(frame.timecode),
-                         frame.after_jump ? " jump" : ""));
+                         frame.is_stopped ? " stopped" : suffix));
 }
 
 void Tracer::observe_tick(const ClosedTick& tick) {

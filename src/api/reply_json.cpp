@@ -160,8 +160,8 @@ std::string explain_reply(const Reply& reply, const Rig& rig) {
            "request runs at most once.";
   }
   return fmt::format(
-      "The cue was released for frame {}, but {} did not confirm it. Check those players; do not "
-      "send the cue with a new request_id.",
+      "The cue was released for frame {}, but {} did not confirm it. Check those players and the "
+      "sink; do not send the cue with a new request_id.",
       reply.assigned_frame.value, surfaces);
 }
 

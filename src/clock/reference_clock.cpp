@@ -4,9 +4,14 @@ namespace cuelock {
 namespace {
 
 constexpr Duration kStartProbeInterval = 20ms;
-/// How long to collect replies after the first. A marker already rules out a step back.
-constexpr Duration kMarkedCollectionTime = 5ms;
+/// How long to collect replies after the first. The short time applies if the marker, or a reply
+/// from every node, already rules out a step back.
+constexpr Duration kShortCollectionTime = 5ms;
 constexpr Duration kCollectionTime = 100ms;
+/// Probes required after the first reply, because a stall can exceed kCollectionTime.
+constexpr int kCollectionProbeCount = 4;
+/// For a best sample whose round trip exceeds a tick.
+constexpr Duration kMaxCollectionTime = 1s;
 /// The first probes leave late if the sink replays a long log, so their replies are often worse.
 constexpr Duration kMaxEarlyError = 1ms;
 /// How long a sink may have presented without any voter's knowledge before it lost its marker and
@@ -36,6 +41,7 @@ void ReferenceClock::answer_probe(const Origin& origin, const ClockProbe& probe)
 void ReferenceClock::receive_reply(const Origin& origin, const ClockReply& reply) {
   if (running_ || reply.prober != context_.incarnation) return;
   first_reply_time_ = std::min(first_reply_time_, context_.now);
+  answered_nodes_.insert(origin.node);
   if (context_.rig.get_role(origin.node) == Role::kVoter) {
     auto& standing = answered_voters_.at(origin.node.value);
     standing = std::max(standing, std::optional(reply.standing));
@@ -48,7 +54,9 @@ void ReferenceClock::receive_reply(const Origin& origin, const ClockReply& reply
   bound_.limit = std::max(bound_.limit, reply.bound.limit);
   if (!reply.locked || reply.bound.precedes(bound_)) return;
   const auto sample = make_clock_sample(reply, origin.arrival);
-  if (!best_sample_ || sample.error < best_sample_->error) best_sample_ = sample;
+  if (best_sample_ && best_sample_->error <= sample.error) return;
+  best_sample_ = sample;
+  best_round_trip_ = 2 * (sample.error - reply.error);
 }
 
 void ReferenceClock::poll() {
@@ -89,12 +97,18 @@ bool ReferenceClock::has_voter_quorum() const {
                     answered_voters_, voter_count);
 }
 
+bool ReferenceClock::is_collection_complete() {
+  const bool has_all_replies = answered_nodes_.size() + 1 == context_.rig.get_node_count();
+  if ((marked_time_ || has_all_replies) && best_sample_ && best_sample_->error <= kMaxEarlyError)
+    return context_.check_deadline(first_reply_time_ + kShortCollectionTime);
+  const bool is_delayed = best_sample_ && best_round_trip_ > context_.rig.frame_rate.get_period();
+  const auto collection_time = is_delayed ? kMaxCollectionTime : kCollectionTime;
+  return context_.check_deadline(first_reply_time_ + collection_time) &&
+         collection_probe_count_ >= kCollectionProbeCount;
+}
+
 std::optional<ShowTime> ReferenceClock::choose_start_time() {
-  const bool is_accurate = best_sample_ && best_sample_->error <= kMaxEarlyError;
-  const auto collection_time =
-      marked_time_ && is_accurate ? kMarkedCollectionTime : kCollectionTime;
-  if (!context_.check_deadline(first_reply_time_ + collection_time)) return std::nullopt;
-  if (!marked_time_ && !has_voter_quorum()) return std::nullopt;
+  if (!is_collection_complete() || (!marked_time_ && !has_voter_quorum())) return std::nullopt;
   // A sink can move its followers to an earlier time, but it cannot lower their limit.
   if (!marked_time_ && best_sample_ &&
       ClockEstimator(*best_sample_).to_show_time(context_.now) + kMaxLimitLead < bound_.limit) {
@@ -111,6 +125,7 @@ std::optional<ShowTime> ReferenceClock::choose_start_time() {
 
 void ReferenceClock::probe_nodes() {
   if (!context_.check_interval(next_probe_time_, kStartProbeInterval)) return;
+  if (first_reply_time_ <= context_.now) ++collection_probe_count_;
   for (const auto role : {Role::kVoter, Role::kPlayer}) {
     context_.multicast_message(context_.rig.list_nodes(role), ClockProbe{context_.now});
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "clock/clock_estimator.h"
 #include "consensus/quorum.h"
@@ -39,6 +40,7 @@ class ReferenceClock {
   }
 
  private:
+  [[nodiscard]] bool is_collection_complete();
   [[nodiscard]] std::optional<ShowTime> choose_start_time();
   [[nodiscard]] bool has_voter_quorum() const;
   void probe_nodes();
@@ -52,9 +54,12 @@ class ReferenceClock {
 
   /// The most accurate sample of the latest known era.
   std::optional<ClockSample> best_sample_;
+  Duration best_round_trip_{};
+  std::set<NodeId> answered_nodes_;
   Supporters answered_voters_;
   bool recovery_forced_ = false;
   LocalTime first_reply_time_ = kDistantFuture;
+  std::int64_t collection_probe_count_ = 0;
   LocalTime next_probe_time_ = kDistantPast;
 };
 

@@ -18,21 +18,23 @@ void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& lo
   const HttpServer http(hub, make_http_options(config, node));
   const ControlThread control_thread(hub);
 
+  std::vector<AttemptReply> replies;
   loop.run_steps(sink, [&] {
     const auto input = hub.take_input();
-    std::vector<AttemptReply> replies;
     for (const auto& [id, verb, player, arrival] : input.sink_commands) {
       replies.push_back(
           {id, make_command_reply(verb, sink.execute_command(verb, player, arrival))});
     }
     sink.poll();
-    hub.deliver_replies(std::move(replies));
+    if (!sink.is_storing_command()) hub.deliver_replies(std::exchange(replies, {}));
     if (input.status_requested) hub.deliver_status(sink.get_status());
   });
   // With its whole log, a restarted sink can serve players while no voter runs.
-  constexpr Duration kFlushTimeout = 500ms;
+  // The timeout includes one retry of a write that failed while the disk was full.
+  constexpr Duration kFlushTimeout = 1500ms;
+  LocalTime& now = loop.get_context().now;
   const auto deadline = read_monotonic_clock() + kFlushTimeout;
-  while (sink.store_released() && read_monotonic_clock() < deadline)
+  for (; sink.store_released() && now < deadline; now = read_monotonic_clock())
     std::this_thread::sleep_for(1ms);
 }
 

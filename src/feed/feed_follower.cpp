@@ -8,7 +8,7 @@ namespace {
 constexpr int kMaxBatchesPerTick = 16;
 /// A player keeps this many snapshot intervals of older entries, for a sink whose disk is behind.
 constexpr std::int64_t kRetainedIntervalCount = 32;
-/// The sink settles for a player's log only if no voter has sent it entries for this long.
+/// The sink settles for a player's log only if no voter has sent it a whole batch for this long.
 constexpr Duration kPlayerSourceDelay = 50ms;
 
 std::vector<NodeId> list_fallback_sources(const Rig& rig, NodeId id) {
@@ -43,7 +43,8 @@ void FeedFollower::fold_old_entries() {
 
 void FeedFollower::receive_update(NodeId source, const FeedUpdate& update, LogPosition release) {
   if (update.projection.size() == 0) {
-    if (!update.slice.entries.empty() && log_.can_attach(update.slice.previous))
+    if (!update.continued && !update.slice.entries.empty() &&
+        log_.can_attach(update.slice.previous))
       voter_feed_time_ = context_.now;
     merge_update(source, update, release);
     if (backfill_ && backfill_->receive_update(source, update)) backfill_.reset();

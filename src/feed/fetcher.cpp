@@ -59,6 +59,11 @@ void Fetcher::poll(LogPosition release, bool forced) {
     wait_start_ = kDistantPast;
     return;
   }
+  // The sink takes only released entries from a player, so players would only delay a voter's turn.
+  if (context_.id == context_.rig.get_sink() && log_.contains(release)) {
+    std::erase_if(announcers_,
+                  [&](NodeId node) { return context_.rig.get_role(node) == Role::kPlayer; });
+  }
   const bool retry_fast = attempt_count_ < kFastAttemptCount || !announcers_.empty();
   const auto timeout = scale_to_rig(retry_fast ? kFetchTimeout : kSlowFetchTimeout, context_.rig);
   if (!context_.check_deadline(wait_start_ + timeout)) return;
@@ -69,8 +74,10 @@ void Fetcher::poll(LogPosition release, bool forced) {
   if (attempt_count_++ == 0) {
     send_request(source_, release);
   } else if (!announcers_.empty() && attempt_count_ % kFallbackPeriod != 0) {
-    send_request(announcers_.front(), release);
-    announcers_.pop_front();
+    const bool has_had_turn = announcers_.size() > 1 && announcers_.front() == last_queried_;
+    const auto next = announcers_.begin() + (has_had_turn ? 1 : 0);
+    send_request(*next, release);
+    announcers_.erase(next);
   } else {
     query_fallback_source(release);
   }
@@ -81,6 +88,7 @@ void Fetcher::query_fallback_source(LogPosition release) {
 }
 
 void Fetcher::send_request(NodeId source, LogPosition release) {
+  last_queried_ = source;
   FetchRequest request{{log_.get_last_position()}};
   for (const auto position : {matched_, release, log_.get_base()}) {
     if (log_.can_attach(position)) request.positions.push_back(position);

@@ -36,6 +36,7 @@ class Fetcher {
   std::deque<NodeId> announcers_;
   /// Asked first: the node that last extended the log, or announced a small gap.
   NodeId source_;
+  NodeId last_queried_;
   LogPosition target_;
   /// The end of the last slice that attached. It lets a log with a stale suffix make progress.
   LogPosition matched_;

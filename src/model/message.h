@@ -198,7 +198,8 @@ enum class SinkVerb : std::uint8_t {
   kTakeOver,  ///< Puts `player` on air on the next tick.
   kDrain,     ///< Sets SurfaceStatus::drained to `player`, until the sink restarts.
   kUndrain,
-  kInheritMute,  ///< Mutes a sink that has no marker and has had no command, as the last one was.
+  kInheritMute,     ///< An earlier sink was muted at SinkCommand::issued_at.
+  kInheritRestore,  ///< It was not muted at that time.
 };
 
 /// An operator's command that bypasses the log. A voter repeats it until it is answered.
@@ -210,6 +211,8 @@ struct SinkCommand {
   std::optional<ShowTime> issued_at;
   /// When this copy was sent. It dates the command even if a node lacks the show time.
   Duration age{};
+  /// For kInheritMute and kInheritRestore: the host generation of the earlier sink.
+  std::int64_t sink_generation = 0;
 };
 
 /// A mute or restore that this sink has not executed may have been executed by the previous one.
@@ -223,6 +226,8 @@ struct SinkCommandReply {
   Incarnation sender;
   std::int64_t sequence = 0;
   bool executed = false;
+  /// A sink without a clock sends no SinkStatus.
+  bool muted = false;
 };
 
 // Feed: any node to any node.

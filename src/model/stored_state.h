@@ -14,6 +14,8 @@ struct HardState {
   bool complete = false;
   ClockBound clock_bound;
   MuteState mute = MuteState::kOff;
+  /// When this sink last executed a mute or restore, or 0. It is the maximum until a clock runs.
+  ShowTime mute_time;
 
   bool operator==(const HardState&) const = default;
 };

@@ -50,6 +50,13 @@ void ConfirmationTracker::close_tick(ShowFrame tick, const SurfaceSet& presented
   });
 }
 
+void ConfirmationTracker::restore_groups_after(const ConfirmationTracker& previous,
+                                               LogIndex index) {
+  const GroupKey first{index};
+  groups_.erase(groups_.lower_bound(first), groups_.end());
+  groups_.insert(previous.groups_.lower_bound(first), previous.groups_.end());
+}
+
 void ConfirmationTracker::forget_decided(LogIndex decided_index) {
   for (auto entry = groups_.begin();
        entry != groups_.end() && entry->first.preceding_index < decided_index;) {

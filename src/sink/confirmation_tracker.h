@@ -19,6 +19,9 @@ class ConfirmationTracker {
   void confirm_adoption(SurfaceId surface, LogIndex release_index, ShowFrame first_frame);
   /// Fixes the results of the cues up to `tick`. `presented` confirm those of `tick` itself.
   void close_tick(ShowFrame tick, const SurfaceSet& presented, const SurfaceSet& dark);
+  /// Takes the groups above `index` from `previous`, the state before those requests were added
+  /// again.
+  void restore_groups_after(const ConfirmationTracker& previous, LogIndex index);
   /// Drops the results that a released Outcome has recorded.
   void forget_decided(LogIndex decided_index);
 

@@ -85,12 +85,25 @@ void Sink::handle_report(const Origin& origin, const PlayerReport& report) {
 void Sink::handle_update(const Origin& origin, const FeedUpdate& update) {
   const auto partial_index = feed_.get_partial_index();
   feed_.receive_update(origin.node, update, store_.get_release());
-  // The complete entries tell which surfaces must still confirm them.
-  if (feed_.get_partial_index() == LogIndex() && partial_index > timeline_.get_decided_index())
-    timeline_.request_rebuild(LogIndex());
+  if (feed_.get_partial_index() != LogIndex() || partial_index <= timeline_.get_decided_index())
+    return;
+  // The complete entries tell which surfaces must still confirm them. Later cues keep their
+  // confirmations, because their frames may have passed.
+  follow_log();
+  const auto previous = confirmations_;
+  timeline_.request_rebuild(LogIndex());
+  follow_log();
+  confirmations_.restore_groups_after(previous, partial_index);
 }
 
 void Sink::handle_command(const Origin& origin, const SinkCommand& command) {
+  if (command.verb == SinkVerb::kInheritMute || command.verb == SinkVerb::kInheritRestore) {
+    mute_.inherit_state(command);
+    if (clock_.is_running()) send_status();
+    context_.send_message(origin.node,
+                          SinkCommandReply{origin.incarnation, command.sequence, true});
+    return;
+  }
   auto& reply = command_replies_[origin.incarnation];
   if (command.sequence > reply.sequence) {
     const auto issued_at = mute_.find_issue_time(command, origin.arrival);
@@ -98,21 +111,25 @@ void Sink::handle_command(const Origin& origin, const SinkCommand& command) {
     reply = {origin.incarnation, command.sequence,
              execute_command(command.verb, command.player, *issued_at)};
   }
-  context_.send_message(origin.node, reply);
+  reply.muted = store_.get_mute() != MuteState::kOff;
+  if (!is_storing_command()) context_.send_message(origin.node, reply);
 }
 
 bool Sink::execute_command(SinkVerb verb, NodeId player, LocalTime issued_at) {
   bool executed = true;
   if (verb == SinkVerb::kMute || verb == SinkVerb::kRestore) {
     executed = mute_.execute_command(verb == SinkVerb::kMute, issued_at);
-  } else if (verb == SinkVerb::kInheritMute) {
-    mute_.inherit_mute();
   } else {
     executed = switcher_.execute_command(verb, player);
   }
   // It precedes the answer, so that the operator's next status query shows the effect.
   if (clock_.is_running()) send_status();
   return executed;
+}
+
+bool Sink::is_storing_command() {
+  if (mute_.is_sync_pending()) store_released();
+  return mute_.is_sync_pending();
 }
 
 void Sink::poll() {
@@ -179,9 +196,8 @@ void Sink::close_due_ticks() {
 }
 
 bool Sink::store_released() {
-  store_.store_released(feed_.get_partial_index() == LogIndex() ? &log_ : nullptr,
-                        clock_.is_running() ? clock_.get_bound() : store_.get_clock_bound());
-  return store_.is_writing();
+  return store_.store_released(feed_.get_partial_index() == LogIndex() ? &log_ : nullptr,
+                               clock_.is_running() ? clock_.get_bound() : store_.get_clock_bound());
 }
 
 bool Sink::is_warm_up_over() {

@@ -29,7 +29,9 @@ class Sink final : public Node {
 
   /// Takes effect on the next tick. Returns whether it was executed; see make_command_reply.
   bool execute_command(SinkVerb verb, NodeId player, LocalTime issued_at);
-  /// Starts storing released entries, as each tick does. Returns whether a write is in progress.
+  /// Replies to commands wait while this is true, so that a power loss does not undo them.
+  [[nodiscard]] bool is_storing_command();
+  /// Starts storing released entries, as each tick does. Returns whether work remains.
   bool store_released();
   [[nodiscard]] ClusterStatus get_status() const;
 

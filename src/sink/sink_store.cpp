@@ -69,12 +69,13 @@ void SinkStore::set_mute(MuteState mute) {
   if (marked_tick_) write_marker(release_, *marked_tick_);
 }
 
-void SinkStore::store_released(const Log* log, const ClockBound& clock_bound) {
+bool SinkStore::store_released(const Log* log, const ClockBound& clock_bound) {
   file_.finish_write();
   file_.retry_failed_write();
   const Log& stored = file_.get_log();
-  if (log != nullptr && !file_.is_writing() && stored.get_last_position() < release_ &&
-      log->can_attach(release_)) {
+  const bool has_backlog =
+      log != nullptr && stored.get_last_position() < release_ && log->can_attach(release_);
+  if (has_backlog && !file_.is_writing()) {
     auto after = std::min(stored.get_last_index(), release_.index);
     // A new generation may have replaced stored entries.
     while (!log->can_attach(stored.get_position(after))) after = after - 1;
@@ -82,6 +83,7 @@ void SinkStore::store_released(const Log* log, const ClockBound& clock_bound) {
   }
   file_.get_hard_state().clock_bound = clock_bound;
   file_.start_write();
+  return has_backlog || file_.is_writing();
 }
 
 }  // namespace cuelock

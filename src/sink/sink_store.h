@@ -17,18 +17,21 @@ class SinkStore {
   [[nodiscard]] const Log& get_stored_log() const { return file_.get_log(); }
   [[nodiscard]] ClockBound get_clock_bound() const { return file_.get_hard_state().clock_bound; }
 
-  [[nodiscard]] bool is_writing() const { return file_.is_writing(); }
+  [[nodiscard]] bool is_hard_state_durable() const { return file_.is_hard_state_durable(); }
 
   /// Must precede any use or announcement of `release`, and the presentation of `tick`.
   void write_marker(LogPosition release, ShowFrame tick);
   [[nodiscard]] MuteState get_mute() const { return file_.get_hard_state().mute; }
   void set_mute(MuteState mute);
+  [[nodiscard]] ShowTime get_mute_time() const { return file_.get_hard_state().mute_time; }
+  void set_mute_time(ShowTime time) { file_.get_hard_state().mute_time = time; }
   /// At or before a recent mute or restore. The next marker includes it.
   [[nodiscard]] std::optional<ShowFrame> get_command_tick() const { return command_tick_; }
   void set_command_tick(std::optional<ShowFrame> tick) { command_tick_ = tick; }
   /// Starts storing the hard state and more released entries, unless a write is in progress.
   /// `log` is null while it has incomplete entries; the file then stays a valid lower bound.
-  void store_released(const Log* log, const ClockBound& clock_bound);
+  /// Returns whether a write is in progress or waits for entries to load.
+  bool store_released(const Log* log, const ClockBound& clock_bound);
 
  private:
   const Rig& rig_;

@@ -39,6 +39,11 @@ WriteAheadLog::WriteAheadLog(NodeContext& context, Disk& disk, std::optional<Mar
   if (stored.compacted_segment_count > 0) context_.record_event("compacted_segment_loaded");
 }
 
+bool WriteAheadLog::is_hard_state_durable() const {
+  return !before_first_sync_ && durable_.hard_state == hard_state_ &&
+         (!in_progress_ || in_progress_->hard_state == hard_state_);
+}
+
 Duration WriteAheadLog::get_sync_duration() const {
   return std::max(last_sync_duration_, in_progress_ ? context_.now - write_start_ : Duration());
 }

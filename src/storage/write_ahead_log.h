@@ -35,6 +35,7 @@ class WriteAheadLog {
   [[nodiscard]] const Checkpoint& get_durable() const {
     return before_first_sync_ ? *before_first_sync_ : durable_;
   }
+  [[nodiscard]] bool is_hard_state_durable() const;
   /// The duration of the last write, or the age of the current one if that is longer.
   [[nodiscard]] Duration get_sync_duration() const;
 

@@ -13,11 +13,25 @@ constexpr std::size_t kMaxQueueLength = 2 * kMaxSurfaceCount;
 
 void SinkCommander::submit_command(std::optional<AttemptId> attempt, SinkVerb verb,
                                    LocalTime issued_at, NodeId player) {
+  enqueue_command({attempt,
+                   {.verb = verb, .player = player, .issued_at = clock_.get_show_time(issued_at)},
+                   issued_at});
+}
+
+void SinkCommander::submit_inherited_state(const MuteObservation& observation) {
+  const SinkCommand command{
+      .verb = observation.muted ? SinkVerb::kInheritMute : SinkVerb::kInheritRestore,
+      .issued_at = observation.time,
+      .sink_generation = get_host_generation(observation.sink)};
+  enqueue_command({std::nullopt, command, context_.now});
+}
+
+void SinkCommander::enqueue_command(QueuedCommand queued) {
   if (queue_.size() < kMaxQueueLength) {
-    queue_.push_back(
-        {attempt, {verb, player, ++command_count_, clock_.get_show_time(issued_at)}, issued_at});
-  } else if (attempt) {
-    replies_.push_back({*attempt, {ReplyStatus::kRefused, RefusalReason::kOverloaded}});
+    queued.command.sequence = ++command_count_;
+    queue_.push_back(queued);
+  } else if (queued.attempt) {
+    replies_.push_back({*queued.attempt, {ReplyStatus::kRefused, RefusalReason::kOverloaded}});
   }
 }
 
@@ -26,21 +40,31 @@ void SinkCommander::receive_reply(Incarnation sink, const SinkCommandReply& repl
       reply.sequence != queue_.front().command.sequence ||
       get_host_generation(sink) < sink_generation_)
     return;
-  if (queue_.front().command.verb == SinkVerb::kMute) {
-    muted_generation_ = get_host_generation(sink);
+  const auto& command = queue_.front().command;
+  const bool sets_mute = command.verb == SinkVerb::kMute || command.verb == SinkVerb::kRestore;
+  if (sets_mute && reply.executed && command.issued_at &&
+      (!last_observation_ || last_observation_->time < command.issued_at))
+    last_observation_ = {sink, reply.muted, command.issued_at};
+  if (command.verb == SinkVerb::kMute) {
+    acknowledged_mute_ = {sink, true, clock_.get_show_time(context_.now)};
     mute_repeat_deadline_ = context_.now + kMuteRepeatTimeout;
   }
-  finish_command(make_command_reply(queue_.front().command.verb, reply.executed));
+  finish_command(make_command_reply(command.verb, reply.executed));
 }
 
 void SinkCommander::observe_sink(Incarnation sink, const SinkStatus& status) {
-  const bool restarted = std::exchange(sink_incarnation_, sink) != sink;
-  const bool was_muted = std::exchange(sink_muted_, status.mute != MuteState::kOff);
-  if (restarted && was_muted && !sink_muted_ && !status.presenting)
-    submit_command(std::nullopt, SinkVerb::kInheritMute, context_.now);
+  const bool muted = status.mute != MuteState::kOff;
   const auto generation = get_host_generation(sink);
-  sink_generation_ = std::max(sink_generation_, generation);
-  if (!sink_muted_ && generation == muted_generation_) mute_repeat_deadline_ = kDistantPast;
+  if (!muted && generation == get_host_generation(acknowledged_mute_.sink))
+    mute_repeat_deadline_ = kDistantPast;
+  if (generation < sink_generation_) return;
+  sink_generation_ = generation;
+  const bool restarted = std::exchange(sink_incarnation_, sink) != sink;
+  if (restarted && last_observation_ && !status.presenting)
+    submit_inherited_state(*last_observation_);
+  // A starting sink may have yet to inherit a mute.
+  if (muted || status.presenting || (last_observation_ && last_observation_->sink == sink))
+    last_observation_ = {sink, muted, status.sent_at};
 }
 
 void SinkCommander::watch_panic(AttemptId attempt, LocalTime arrival) {
@@ -69,10 +93,11 @@ void SinkCommander::poll() {
   }
   // The sink that acknowledged the mute may already have been replaced.
   if (context_.now < mute_repeat_deadline_ &&
-      context_.hosts.get_assignment(context_.rig.get_sink()).generation > muted_generation_) {
+      context_.hosts.get_assignment(context_.rig.get_sink()).generation >
+          get_host_generation(acknowledged_mute_.sink)) {
     context_.record_event("mute_repeated");
+    submit_inherited_state(acknowledged_mute_);
     mute_repeat_deadline_ = kDistantPast;
-    submit_command(std::nullopt, SinkVerb::kInheritMute, context_.now);
   }
   while (!queue_.empty() && context_.check_deadline(queue_.front().issued_at + kRequestTimeout))
     finish_command({ReplyStatus::kUnconfirmed});

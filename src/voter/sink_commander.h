@@ -33,6 +33,15 @@ class SinkCommander {
     LocalTime issued_at;
   };
 
+  /// The state of one sink process at `time`.
+  struct MuteObservation {
+    Incarnation sink;
+    bool muted = false;
+    std::optional<ShowTime> time;
+  };
+
+  void enqueue_command(QueuedCommand queued);
+  void submit_inherited_state(const MuteObservation& observation);
   void finish_command(Reply reply);
 
   NodeContext& context_;
@@ -43,10 +52,9 @@ class SinkCommander {
   LocalTime next_send_time_ = kDistantPast;
   std::map<AttemptId, LocalTime> panic_deadlines_;
   Incarnation sink_incarnation_;
-  bool sink_muted_ = false;
+  std::optional<MuteObservation> last_observation_;
   std::int64_t sink_generation_ = 0;
-  /// The host generation of the sink that acknowledged the last mute.
-  std::int64_t muted_generation_ = 0;
+  MuteObservation acknowledged_mute_;
   LocalTime mute_repeat_deadline_ = kDistantPast;
 };
 

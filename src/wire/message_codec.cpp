@@ -55,8 +55,8 @@ CUELOCK_SCHEMA(SurfaceStatus, epoch, takeover_frame, on_air, standby, dark, cont
                blocks_cues, drained)
 CUELOCK_SCHEMA(SinkStatus, release, term, presenting, frame_log_failing, surfaces, sent_at, mute,
                release_margin)
-CUELOCK_SCHEMA(SinkCommand, verb, player, sequence, issued_at, age)
-CUELOCK_SCHEMA(SinkCommandReply, sender, sequence, executed)
+CUELOCK_SCHEMA(SinkCommand, verb, player, sequence, issued_at, age, sink_generation)
+CUELOCK_SCHEMA(SinkCommandReply, sender, sequence, executed, muted)
 CUELOCK_SCHEMA(FeedUpdate, slice, target, release, continued, projection)
 CUELOCK_SCHEMA(RelayedRelease, release, players)
 CUELOCK_SCHEMA(FetchRequest, positions)

@@ -89,7 +89,7 @@ struct Schema<LogSlice> {
 };
 
 CUELOCK_SCHEMA(ClockBound, era, limit, sink_generation)
-CUELOCK_SCHEMA(HardState, term, voted_for, complete, clock_bound, mute)
+CUELOCK_SCHEMA(HardState, term, voted_for, complete, clock_bound, mute, mute_time)
 CUELOCK_SCHEMA(LogRecord, hard_state, slice, writer)
 
 }  // namespace cuelock::wire

@@ -4,14 +4,18 @@ import os
 import shutil
 import subprocess
 from collections import Counter
+from contextlib import closing
 
 import pytest
 
 from harness import namespace, network
 from harness.changing_show import ChangingShow
 from harness.cluster import BINARY, Cluster
+from harness.console import Console
 from harness.list_show import ListShow
 from harness.protocols import ControlledCluster
+from harness.replacement import wait_for_maintenance_port
+from harness.request_history import SHOW_TEXT, RequestHistory
 from harness.scale import DEFAULT_SCALE, FULL_SCALE
 from harness.show import Show
 
@@ -105,6 +109,14 @@ def show(unstarted_show):
 
 
 @pytest.fixture
+def spare(show):
+    (name,) = show.cluster.spares
+    show.start_nodes([name])
+    wait_for_maintenance_port(show.cluster, name)
+    return name
+
+
+@pytest.fixture
 def start_controlled_cluster(request, cluster_directory):
     """A function that starts two surfaces, with the given `control` table and show."""
 
@@ -115,3 +127,10 @@ def start_controlled_cluster(request, cluster_directory):
         return cluster
 
     return start_cluster
+
+
+@pytest.fixture
+def history(start_controlled_cluster):
+    cluster = start_controlled_cluster("", SHOW_TEXT, voter_count=3)
+    with closing(Console(cluster, 0)) as console:
+        yield RequestHistory(cluster, console)

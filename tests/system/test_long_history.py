@@ -22,18 +22,6 @@ def start_load_after_activation(show):
     return version
 
 
-def acknowledge_history(show):
-    generator, acknowledged_count = random.Random(0), 0
-
-    def send_burst():
-        nonlocal acknowledged_count
-        replies = show.retry_requests(show.workload.make_burst(show.console, generator))
-        acknowledged_count += sum(reply["status"] == "acknowledged" for reply in replies)
-        return acknowledged_count >= HISTORY_CUE_COUNT
-
-    wait_until(send_burst, f"{HISTORY_CUE_COUNT} acknowledged cues")
-
-
 def get_first_segment_path(cluster, voter):
     return cluster.get_data_directory(voter) / "cues/00000000.log"
 
@@ -48,7 +36,7 @@ def test_empty_sink_and_players_resume_from_snapshots_without_voters(unstarted_s
     show, cluster = unstarted_show, unstarted_show.cluster
     version = start_load_after_activation(show)
     last_frame = show.schedule_cues(6)
-    acknowledge_history(show)
+    show.acknowledge_history(HISTORY_CUE_COUNT)
     # With both players lost, the snapshot must come from a voter.
     surface = cluster.surfaces[0]
     with show.permit_blanks([surface]), faults.kill_nodes(show, cluster.get_players(surface)):

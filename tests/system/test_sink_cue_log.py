@@ -3,16 +3,13 @@
 import signal
 import struct
 import time
-from contextlib import closing
 
 import pytest
 import xxhash
 
 from harness import faults, recording
-from harness.console import Console
 from harness.waiting import wait_until
 from test_erased_voters import LOSS_WINDOW_S
-from test_old_requests import SHOW_TEXT, RequestHistory
 
 # "Cue log" in docs/formats.md.
 RECORD_HEADER = struct.Struct("<Q4sIQQQQ")
@@ -20,13 +17,6 @@ RECORD_ALIGNMENT = 4096
 SEALING_FLAG, COMPACTED_FLAG = 1, 2
 # With 1,024 actions each, these exceed the 8 MiB that a log preallocates.
 LARGE_CUE_COUNT = 700
-
-
-@pytest.fixture
-def history(start_controlled_cluster):
-    cluster = start_controlled_cluster("", SHOW_TEXT, voter_count=3)
-    with closing(Console(cluster, 0)) as console:
-        yield RequestHistory(cluster, console)
 
 
 def assert_chain_is_intact(directory):
@@ -45,21 +35,48 @@ def assert_chain_is_intact(directory):
             expected_hash = replaced_hash if flags & COMPACTED_FLAG else record_hash
             sealed_count += flags & SEALING_FLAG
             offset += size + -size % RECORD_ALIGNMENT
+            if flags & SEALING_FLAG:
+                # The rest of a longer, torn record may follow, but no other record.
+                assert b"CUEL" not in content[offset:], path
+                assert not flags & COMPACTED_FLAG or offset >= end_offset, path
+                break
     return sealed_count
 
 
-def test_cue_log_resumes_after_each_full_disk(history):
-    cluster = history.cluster
+def move_sink_to_tmpfs(cluster):
     cluster.end_nodes(["sink", *cluster.voters], signal.SIGTERM)
     cluster.move_data_to_tmpfs("sink")
     cluster.lower_voter_priority()
     cluster.start_nodes(["sink", *cluster.voters])
     cluster.wait_for_redundancy()
-    action = dict(type="fade", surfaces="all", layer=15, opacity=0.5, duration_frames=2**30)
 
-    def find_missing_ids():
-        expected_ids = {request_id for request_id, _ in history.expected_entries.values()}
-        return expected_ids - recording.read_stored_ids(cluster, "sink")
+
+def find_missing_ids(history):
+    expected_ids = {request_id for request_id, _ in history.expected_entries.values()}
+    return expected_ids - recording.read_stored_ids(history.cluster, "sink")
+
+
+def exceed_preallocation(history):
+    action = dict(type="fade", surfaces="all", layer=15, opacity=0.5, duration_frames=2**30)
+    for _ in range(LARGE_CUE_COUNT):
+        history.add_request(history.make_request(actions=[action] * 1024))
+    assert find_missing_ids(history), "no write of the cue log failed"
+
+
+def test_sigterm_retries_a_failed_write(history):
+    move_sink_to_tmpfs(history.cluster)
+    with faults.fill_disk(history, "sink"):
+        exceed_preallocation(history)
+        # The pause prevents a periodic retry between the end of the fault and the signal.
+        history.cluster.signal_nodes(["sink"], signal.SIGSTOP)
+    history.cluster.signal_nodes(["sink"], signal.SIGTERM)
+    assert history.cluster.end_nodes(["sink"], signal.SIGCONT) == {"sink": 0}
+    assert not find_missing_ids(history)
+
+
+def test_cue_log_resumes_after_each_full_disk(history):
+    cluster = history.cluster
+    move_sink_to_tmpfs(cluster)
 
     def restart_sink():
         cluster.end_nodes(["sink"], signal.SIGKILL)
@@ -67,21 +84,19 @@ def test_cue_log_resumes_after_each_full_disk(history):
 
     for kill_phase in ("backlog", "full_disk"):
         with faults.fill_disk(history, "sink"):
-            for _ in range(LARGE_CUE_COUNT):
-                history.add_request(history.make_request(actions=[action] * 1024))
-            assert find_missing_ids(), "no write of the cue log failed"
+            exceed_preallocation(history)
             if kill_phase == "full_disk":
                 restart_sink()
                 history.add_request(history.make_cue())
         if kill_phase == "backlog":
             time.sleep(0.05)
             restart_sink()
-        wait_until(lambda: not find_missing_ids(), "every released cue on the sink's disk")
+        wait_until(lambda: not find_missing_ids(history), "every released cue on the sink's disk")
     cluster.wait_for_redundancy()
     # The result of the last cue need not survive a restart of the sink; see docs/failures.md.
     attempts = list(history.final_attempts.values())[::-10]
     history.add_request(history.make_cue())
-    wait_until(lambda: not find_missing_ids(), "the last cue on the sink's disk")
+    wait_until(lambda: not find_missing_ids(history), "the last cue on the sink's disk")
     cluster.end_nodes(cluster.nodes, signal.SIGTERM)
     assert assert_chain_is_intact(cluster.get_data_directory("sink") / "cues") >= 1
     for voter in cluster.voters:

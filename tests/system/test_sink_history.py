@@ -5,12 +5,13 @@ import time
 from contextlib import closing
 
 from harness import faults
+from harness.cluster import run_cuelock
 from harness.protocols import HOUR_FRAMES
 from harness.show_generator import TIMECODE_RATE
 from harness.timecode_sender import TimecodeSender
 from harness.waiting import wait_until
 from test_spilled_history import (
-    acknowledge_history,
+    HISTORY_CUE_COUNT,
     check_promises,
     replace_cue_log,
     wait_for_recovery,
@@ -22,6 +23,7 @@ from test_timecode_faults import start_load_with_readers
 STREAM_FRAME_COUNT = 600 * TIMECODE_RATE
 # The state of the sink's cue log, and whether its marker, the voters or both are lost too.
 RESTARTS = (("intact", "both"), ("old", "nothing"), ("damaged", "marker"), ("empty", "voters"))
+CUES_PER_RESTART = 4
 
 
 def schedule_and_cancel_cues(show, generator):
@@ -33,6 +35,14 @@ def schedule_and_cancel_cues(show, generator):
         show.resolve_request(target_request_id=reply["request_id"])
 
 
+def wait_for_timecode_cues(cluster):
+    def count_cues():
+        return run_cuelock("export", "cues", cluster.directory).stdout.count('"cue_number"')
+
+    expected_count = count_cues() + CUES_PER_RESTART
+    wait_until(lambda: count_cues() >= expected_count, f"{expected_count} timecode cues")
+
+
 def test_sink_restarts_during_a_chase(unstarted_show):
     show, cluster, generator = unstarted_show, unstarted_show.cluster, random.Random(8101)
     stream_path = cluster.directory / "stream"
@@ -42,9 +52,10 @@ def test_sink_restarts_during_a_chase(unstarted_show):
     paths = start_load_with_readers(show, "mtc")
     with faults.kill_nodes(show, ["sink"]):
         old_directory = cluster.copy_data_directory("sink")
-    acknowledge_history(show)
+    show.acknowledge_history(HISTORY_CUE_COUNT)
     with closing(TimecodeSender("mtc", stream_path, chunk_bytes, paths)):
-        for disk, loss in RESTARTS:
+        # The first restart precedes the first trigger, so it is repeated at the end.
+        for disk, loss in (*RESTARTS, RESTARTS[0]):
             print(f"{time.monotonic_ns()} ns: {disk} disk, loss of {loss}")
             cluster.wait_for_status(
                 lambda status: status["show"]["lists"][0]["chasing"], "the chase", "voter-0"
@@ -61,6 +72,7 @@ def test_sink_restarts_during_a_chase(unstarted_show):
                 else:
                     faults.force_takeovers(show, cluster.surfaces[:1])
             wait_for_recovery(show)
+            wait_for_timecode_cues(cluster)
         wait_until(
             lambda: "assigned_frame" in show.resolve_request(operations=[{"verb": "disarm_chase"}]),
             "the end of the chase",

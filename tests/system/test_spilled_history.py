@@ -27,18 +27,6 @@ def start_load_with_scheduled_cues(show):
     )
 
 
-def acknowledge_history(show):
-    generator, acknowledged_count = random.Random(0), 0
-
-    def send_burst():
-        nonlocal acknowledged_count
-        replies = show.retry_requests(show.workload.make_burst(show.console, generator))
-        acknowledged_count += sum(reply["status"] == "acknowledged" for reply in replies)
-        return acknowledged_count >= HISTORY_CUE_COUNT
-
-    wait_until(send_burst, f"{HISTORY_CUE_COUNT} acknowledged cues")
-
-
 def wait_for_recovery(show):
     show.cluster.wait_for_redundancy()
     show.workload.wait_for_acknowledgements()
@@ -86,7 +74,7 @@ def test_nodes_catch_up_with_any_disk(unstarted_show):
     scheduled_replies = start_load_with_scheduled_cues(show)
     with faults.kill_nodes(show, ["sink", "voter-0"]):
         old_directories = {name: cluster.copy_data_directory(name) for name in ("sink", "voter-0")}
-    acknowledge_history(show)
+    show.acknowledge_history(HISTORY_CUE_COUNT)
     for reply in scheduled_replies[::2]:
         show.resolve_request(target_request_id=reply["request_id"], max_delay_frames=3600)
     for disk in ("intact", "old", "damaged", "empty"):
@@ -117,7 +105,7 @@ def test_nodes_catch_up_from_a_sink_with_a_full_disk(unstarted_show):
     start_load_with_scheduled_cues(show)
     show.record.sink_runs[-1].has_full_disk = True
     with faults.fill_disk(show, "sink"):
-        acknowledge_history(show)
+        show.acknowledge_history(HISTORY_CUE_COUNT)
         with faults.erase_nodes(show, cluster.voters):
             restart_both_players(show)
         wait_for_recovery(show)

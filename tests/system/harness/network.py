@@ -56,6 +56,9 @@ def cut_both_ways(hosts, other_hosts):
     return drop_packets(matches)
 
 
+def format_loss_match(link_match, loss_percent):
+    return f"{link_match} numgen random mod 100 < {loss_percent}"
+
+
 def lose_packets(hosts, loss_percent):
-    match = f"{format_link_match(hosts, hosts)} numgen random mod 100 < {loss_percent}"
-    return drop_packets([match])
+    return drop_packets([format_loss_match(format_link_match(hosts, hosts), loss_percent)])

@@ -1,6 +1,7 @@
 """One recorded show: a cluster under load, from its start to the checker's report."""
 
 import itertools
+import random
 import signal
 import time
 from contextlib import contextmanager
@@ -87,6 +88,18 @@ class Show:
             return reply["status"] == "acknowledged" and reply
 
         return wait_until(get_acknowledgement, f"an acknowledged cue for {surfaces}")
+
+    def acknowledge_history(self, cue_count):
+        """Sends bursts until `cue_count` of their cues are acknowledged."""
+        generator, acknowledged_count = random.Random(0), 0
+
+        def send_burst():
+            nonlocal acknowledged_count
+            replies = self.retry_requests(self.workload.make_burst(self.console, generator))
+            acknowledged_count += sum(reply["status"] == "acknowledged" for reply in replies)
+            return acknowledged_count >= cue_count
+
+        wait_until(send_burst, f"{cue_count} acknowledged cues")
 
     def schedule_cues(self, duration_s):
         """Spreads four cues for all surfaces over `duration_s`; returns the last one's frame."""

@@ -132,5 +132,26 @@ TEST_F(CheckerTest, DetectsWrongContent) {
   EXPECT_THAT([&] { checker.finish_report(); }, is_violation("wrong_content_hash"));
 }
 
+using FaultEndTest = Scenario;
+
+TEST_F(FaultEndTest, RequestThatPrecedesAStartInTheSameInstantNeedsNoAnswer) {
+  start_cluster(make_rig(3, 2));
+  const auto voter = list_followers().front();
+  kill_nodes({voter});
+  const Attempt& attempt = cluster_->submit_request(voter, make_cue());
+  start_nodes({voter});
+  advance_time(2 * kReplyTimeout);
+  EXPECT_FALSE(attempt.reply.has_value());
+}
+
+TEST_F(FaultEndTest, SlowDiskIsFaultyUntilItsLastSlowSyncEnds) {
+  start_cluster(make_rig(1, 2));
+  const auto start = cluster_->get_time();
+  get_disk(get_leader()).delay_syncs(400ms, 400ms, 10ms);
+  EXPECT_THAT(send_request(make_cue()), is_deferred());
+  EXPECT_GE(cluster_->get_fault_end(), start + 400ms);
+  EXPECT_LE(cluster_->get_fault_end(), start + 410ms);
+}
+
 }  // namespace
 }  // namespace cuelock::sim

@@ -282,8 +282,7 @@ TEST_F(CueListTest, PlayerPreviewsAGotoBehindAMediaSwitchThatHasMissedItsFrame) 
   list.cues[0].actions[0].asset = kAddedAsset;
   load_list(list);
   send_request(make_scheduled_cue(5));
-  cluster_->get_network().add_fault(
-      voters_, {sink_}, {.loss_percent = 100, .filter = is_message<ReleaseRequest>}, 150ms);
+  drop_messages(voters_, {sink_}, is_message<ReleaseRequest>, 150ms);
   cluster_->submit_request(
       get_leader(), make_request(make_simulated_switch(cluster_->get_rig(), MediaVersion(2))));
   advance_time(100ms);

@@ -14,8 +14,7 @@ TEST_F(DataLossTest, ForcedLeaderAdoptsACueThatIsReleasedAfterItsElection) {
   auto& network = cluster_->get_network();
   network.add_fault({old_leader}, {sink_}, {.clogged = true, .filter = is_message<ReleaseRequest>},
                     2s);
-  network.add_fault(followers, {sink_}, {.loss_percent = 100, .filter = is_message<ReleaseRequest>},
-                    3s);
+  drop_messages(followers, {sink_}, is_message<ReleaseRequest>, 3s);
   kill_nodes({followers[1]});
   const auto cue = make_scheduled_cue(300);
   cluster_->submit_request(old_leader, cue);

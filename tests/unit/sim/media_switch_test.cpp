@@ -113,8 +113,7 @@ TEST_F(MediaSwitchTest, RestartedPlayerGetsTheVersionFromASnapshot) {
   const auto is_fetch = [](const Message& message) {
     return std::holds_alternative<FetchRequest>(message);
   };
-  cluster_->get_network().add_fault({standby}, {sink_}, {.loss_percent = 100, .filter = is_fetch},
-                                    kCatchUpTimeout);
+  drop_messages({standby}, {sink_}, is_fetch, kCatchUpTimeout);
   start_nodes({standby});
   advance_time(kCatchUpTimeout);
   EXPECT_GT(count_snapshots(), snapshot_count);

@@ -86,8 +86,7 @@ TEST_F(PartitionTest, FivePercentLossOnEveryLinkCausesNoBlankAndFewDeferrals) {
 TEST_F(PartitionTest, PlayersHoldTheClockRateForFiveMinutesWithoutReplies) {
   start_cluster(make_rig(1, 4));
   advance_time(1min);
-  cluster_->get_network().add_fault(nodes_, players_,
-                                    {.loss_percent = 100, .filter = is_message<ClockReply>});
+  drop_messages(nodes_, players_, is_message<ClockReply>);
   advance_time(5min);
   EXPECT_THAT(send_request(make_cue()), is_on_time());
   advance_time(100ms);

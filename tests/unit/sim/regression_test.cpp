@@ -32,8 +32,7 @@ TEST_F(RegressionTest, DeposedLeaderWithAShortConflictingSuffixCatchesUp) {
 
 TEST_F(RegressionTest, BackoffAfterManyMissedCutoffsDoesNotOutlastTheFault) {
   start_cluster();
-  cluster_->get_network().add_fault(players_, {sink_},
-                                    {.loss_percent = 100, .filter = is_message<PlayerReport>}, 5s);
+  drop_messages(players_, {sink_}, is_message<PlayerReport>, 5s);
   auto cue = make_cue();
   cue.max_delay_frames = 1000;
   cluster_->submit_request(get_leader(), cue);
@@ -144,8 +143,7 @@ TEST_F(RegressionTest, RebootedSinkDoesNotInheritAnEarlierEraFromAnIsolatedPlaye
 TEST_F(RegressionTest, SecondPowerLossBeforeTheClockLimitIsSyncedRepeatsNoTick) {
   start_cluster();
   cut_power(nodes_);
-  cluster_->get_network().add_fault(nodes_, exclude_nodes(voters_, {voters_[0]}),
-                                    {.loss_percent = 100, .filter = is_message<ClockReply>}, 1s);
+  drop_messages(nodes_, exclude_nodes(voters_, {voters_[0]}), is_message<ClockReply>, 1s);
   start_nodes(nodes_);
   advance_time(1s);
   ASSERT_TRUE(get_status(sink_).presenting);
@@ -175,8 +173,7 @@ TEST_F(RegressionTest, ErasedSinkRepeatsNoTickOfAnEraThatNoSurvivorKnows) {
   const auto others = exclude_nodes(nodes_, {survivor, players_.back()});
   // One player keeps the log, so that the sink can present without voters, but cannot send the
   // time.
-  cluster_->get_network().add_fault({players_.back()}, {sink_},
-                                    {.loss_percent = 100, .filter = is_message<ClockReply>}, 1s);
+  drop_messages({players_.back()}, {sink_}, is_message<ClockReply>, 1s);
   kill_nodes(others);
   start_nodes(exclude_nodes(others, voters_));
   advance_time(1500ms);
@@ -195,10 +192,8 @@ TEST_F(RegressionTest, ReleaseDuringWarmUpSurvivesTheSinkAndTheOnlyVoter) {
   start_cluster(make_rig(1, 1));
   const auto release_index = get_status(sink_).release_index;
   cut_links(voters_, players_);
-  cluster_->get_network().add_fault({sink_}, players_,
-                                    {.loss_percent = 100, .filter = is_message<Tally>}, 300ms);
-  cluster_->get_network().add_fault(
-      players_, {sink_}, {.loss_percent = 100, .filter = is_message<FetchRequest>}, 300ms);
+  drop_messages({sink_}, players_, is_message<Tally>, 300ms);
+  drop_messages(players_, {sink_}, is_message<FetchRequest>, 300ms);
   cut_power({sink_});
   start_nodes({sink_});
   simulation_->get_triggers().run_after_message(

@@ -12,6 +12,14 @@ class Replacement : public Scenario {
     advance_until([&] { return &cluster_->get_host(node) != &old_host; }, 1s);
     return old_host;
   }
+
+  /// Returns a follower that receives no announcement and no message from a voter for 1 s.
+  NodeId make_stale_voter() {
+    const auto voter = list_followers().front();
+    cut_links({voter}, voters_, 1s);
+    cluster_->drop_announcements(1s);
+    return voter;
+  }
 };
 
 TEST_F(Replacement, OnAirPlayerMovesWithoutBlankTick) {
@@ -110,11 +118,8 @@ TEST_F(Replacement, RebootedSinkInheritsNoEraThatItsPredecessorStarted) {
 
 TEST_F(Replacement, MuteThatTheOldSinkAcknowledgedIsRepeatedToTheNewOne) {
   start_cluster(make_rig(3, 1));
-  const auto voter = list_followers().front();
-  cut_links({voter}, voters_, 1s);
-  cluster_->drop_announcements(1s);
-  cluster_->get_network().add_fault({sink_}, {voter},
-                                    {.loss_percent = 100, .filter = is_message<SinkStatus>}, 1s);
+  const auto voter = make_stale_voter();
+  drop_messages({sink_}, {voter}, is_message<SinkStatus>, 1s);
   replace_host(sink_);
   advance_time(900ms);
   ASSERT_TRUE(get_status(sink_).presenting);
@@ -127,11 +132,27 @@ TEST_F(Replacement, MuteThatTheOldSinkAcknowledgedIsRepeatedToTheNewOne) {
   EXPECT_TRUE(muted_);
 }
 
+TEST_F(Replacement, StateOfAReplacedSinkDoesNotEndTheMuteOfItsSuccessor) {
+  start_cluster(make_rig(3, 1));
+  const auto voter = make_stale_voter();
+  replace_host(sink_);
+  cut_links({voter}, {sink_}, 650ms);
+  advance_time(500ms);
+  cluster_->submit_sink_command(get_leader(), {SinkVerb::kMute});
+  advance_time(100ms);
+  ASSERT_TRUE(muted_);
+  cut_power({sink_});
+  get_disk(sink_).replace_content({});
+  advance_time(2s);
+  start_nodes({sink_});
+  advance_time(1s);
+  EXPECT_TRUE(get_status(sink_).presenting);
+  EXPECT_TRUE(muted_);
+}
+
 TEST_F(Replacement, VoterThatHasHeardTheNewSinkIgnoresAcknowledgementsOfTheOldOne) {
   start_cluster(make_rig(3, 1));
-  const auto voter = list_followers().front();
-  cut_links({voter}, voters_, 1s);
-  cluster_->drop_announcements(1s);
+  const auto voter = make_stale_voter();
   replace_host(sink_);
   advance_time(500ms);
   const SinkAttempt& attempt = cluster_->submit_sink_command(voter, {SinkVerb::kMute});
@@ -149,8 +170,7 @@ TEST_F(Replacement, SpareStartsAlthoughOnlyTheReplacedLeaderKnewOfTheCommit) {
     const auto* request = std::get_if<AppendRequest>(&message);
     return request != nullptr && request->commit_index > index;
   };
-  cluster_->get_network().add_fault({leader}, followers,
-                                    {.loss_percent = 100, .filter = announces_commit}, 20ms);
+  drop_messages({leader}, followers, announces_commit, 20ms);
   cluster_->propose_replacement(leader);
   advance_until([&] { return !old_host.is_running(); }, 20ms);
   cut_power(followers);

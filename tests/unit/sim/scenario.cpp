@@ -91,6 +91,12 @@ void Scenario::isolate_nodes(const NodeList& nodes, Duration duration) {
   cut_links(nodes, exclude_nodes(nodes_, nodes), duration);
 }
 
+void Scenario::drop_messages(const NodeList& sources, const NodeList& destinations,
+                             MessagePredicate filter, Duration duration) {
+  cluster_->get_network().add_fault(sources, destinations,
+                                    {.loss_percent = 100, .filter = std::move(filter)}, duration);
+}
+
 NodeList Scenario::list_players(SurfaceId surface) const {
   return {cluster_->get_rig().get_player(surface, 0), cluster_->get_rig().get_player(surface, 1)};
 }

@@ -49,6 +49,8 @@ class Scenario : public testing::Test, private Observer {
   void start_nodes(const NodeList& nodes);
   void cut_links(const NodeList& left, const NodeList& right, Duration duration = kForever);
   void isolate_nodes(const NodeList& nodes, Duration duration = kForever);
+  void drop_messages(const NodeList& sources, const NodeList& destinations, MessagePredicate filter,
+                     Duration duration = kForever);
 
   [[nodiscard]] NodeId get_leader() const { return cluster_->find_leader().value(); }
   [[nodiscard]] NodeList list_followers() const { return exclude_nodes(voters_, {get_leader()}); }

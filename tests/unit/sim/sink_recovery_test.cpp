@@ -213,5 +213,75 @@ TEST_F(SinkRecoveryTest, NewEraStartsAfterTheFramesOfASinkThatNeverPresented) {
   EXPECT_THAT(send_request(make_cue()), is_on_time());
 }
 
+TEST_F(SinkRecoveryTest, SinkDoesNotTakeItsTimeFromDelayedProbes) {
+  start_cluster();
+  const auto expected_frame = cluster_->get_show_frame(cluster_->get_time() + 1s);
+  kill_nodes({sink_});
+  cluster_->get_network().add_fault({sink_}, nodes_, {.clogged = true}, 100ms);
+  start_nodes({sink_});
+  advance_time(1ms);
+  cluster_->get_host(sink_).pause_process(110ms);
+  advance_time(105ms);
+  cut_links({sink_}, nodes_, 200ms);
+  advance_time(894ms);
+  EXPECT_NEAR(last_tick_ - expected_frame, 0, 1);
+}
+
+TEST_F(SinkRecoveryTest, SinkWithAnOldDiskAndNoMarkerPresentsWithin250MsInALargeRig) {
+  start_cluster(make_rig(5, 48));
+  get_disk(sink_).fail_writes();
+  EXPECT_THAT(send_request(make_cue()), is_on_time());
+  cut_power({sink_});
+  get_disk(sink_).clear_faults();
+  const auto old_tick = last_tick_;
+  start_nodes({sink_});
+  // Every player announces a release that the sink lacks, before any voter does.
+  cut_links(voters_, {sink_}, 50ms);
+  cluster_->submit_request(get_leader(), make_cue());
+  advance_time(250ms);
+  EXPECT_GT(last_tick_, old_tick);
+}
+
+TEST_F(SinkRecoveryTest, CueThatIsPresentedDuringABackfillIsAcknowledged) {
+  start_cluster();
+  // No result is final until the next sink has the complete entry of this undecided cue.
+  const auto release_index = get_status(sink_).release_index;
+  cluster_->submit_request(get_leader(), make_cue());
+  cluster_->get_network().add_fault({sink_}, voters_, kLinkDown, 20ms);
+  advance_time(20ms);
+  ASSERT_GT(get_status(sink_).release_index, release_index);
+  kill_nodes({sink_});
+  get_disk(sink_).replace_content({});
+  const auto has_first_entry = [](const Message& message) {
+    const auto* update = std::get_if<FeedUpdate>(&message);
+    return update != nullptr && update->slice.previous == LogPosition();
+  };
+  drop_messages(voters_, {sink_}, has_first_entry, 1s);
+  start_nodes({sink_});
+  advance_time(700ms);
+  EXPECT_THAT(send_request(make_cue()), is_on_time());
+}
+
+TEST_F(SinkRecoveryTest, VoterThatDeliversPartialBatchesDoesNotDelayAnEmptySink) {
+  start_cluster(make_rig(1, 2));
+  for (int count = 0; count < 3000; ++count) cluster_->submit_request(get_leader(), make_cue());
+  advance_time(1s);
+  kill_nodes({sink_});
+  get_disk(sink_).replace_content({});
+  const auto exceeds_rate = [this,
+                             next_time = std::make_shared<GlobalTime>()](const Message& message) {
+    const auto* update = std::get_if<FeedUpdate>(&message);
+    if (update == nullptr) return false;
+    if (!update->continued || cluster_->get_time() < *next_time) return true;
+    *next_time = cluster_->get_time() + 10ms;
+    return false;
+  };
+  drop_messages(voters_, {sink_}, exceeds_rate, 1s);
+  const auto old_tick = last_tick_;
+  start_nodes({sink_});
+  advance_time(250ms);
+  EXPECT_GT(last_tick_, old_tick);
+}
+
 }  // namespace
 }  // namespace cuelock::sim

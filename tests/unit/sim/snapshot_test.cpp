@@ -16,12 +16,7 @@ class SnapshotTest : public Scenario {
   }
 
   void drop_fetches(const NodeList& requesters, const NodeList& servers) {
-    cluster_->get_network().add_fault(
-        requesters, servers,
-        {.loss_percent = 100,
-         .filter =
-             [](const Message& message) { return std::holds_alternative<FetchRequest>(message); }},
-        1s);
+    drop_messages(requesters, servers, is_message<FetchRequest>, 1s);
   }
 };
 

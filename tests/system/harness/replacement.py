@@ -1,0 +1,36 @@
+"""Moves nodes to spares and back with `cuelock replace`."""
+
+import json
+import socket
+import tomllib
+
+from .cluster import run_cuelock
+from .waiting import wait_until
+
+
+def wait_for_maintenance_port(cluster, name):
+    configuration = tomllib.loads((cluster.directory / "cluster.toml").read_text())
+    node = (configuration["nodes"] | configuration["spares"])[name]
+
+    def is_listening():
+        with socket.socket() as client:
+            return client.connect_ex((node["host"], node["cluster_port"] + 1)) == 0
+
+    wait_until(is_listening, f"the maintenance port of {name}")
+
+
+def replace_node(cluster, name, *options):
+    run_cuelock("replace", name, *options, "--cluster", cluster.directory)
+    nodes = json.loads(run_cuelock("nodes", cluster.directory, "--json").stdout)
+    cluster.nodes.update({node["name"]: node for node in nodes})
+
+
+def restore_node(cluster, name):
+    wait_for_maintenance_port(cluster, name)
+    replace_node(cluster, name, "--restore")
+    cluster.wait_for_redundancy()
+
+
+def get_refusal(cluster, name, spare):
+    arguments = ["replace", name, "--with", spare, "--cluster", cluster.directory]
+    return run_cuelock(*arguments, expected_status=1).stderr
