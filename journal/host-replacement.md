@@ -79,3 +79,36 @@ The simulator passed 1,500 seeds with 765 completed replacements. The first vers
 for the returning voter also passed without the `Readmit` rule: the wrongly elected leader committed
 its log, shut the old host out and stepped down before the test looked. It now requires that the term
 never rises.
+
+## One voter's status was no basis for the refusals
+
+`replace` first decided on one status of the first voter that knew a leader. That failed both ways.
+
+- **It refused wrongly.** From 50 to 150 ms after it is cut off, a leader still leads and reports only
+  itself as healthy. The test that replaces an isolated leader failed in 13 of 100 runs, four at once on
+  8 cores, but rarely alone. The command now waits for a majority, as the
+  rolling restart always did: 0 of 100.
+- **It proceeded wrongly,** which was found by reading the same lines. A voter without a link to the
+  sink reports no presentation and nobody on air, while the others relay and the show runs. With that one
+  link cut, `replace sink` moved a presenting sink. The command now asks the sink and each healthy voter.
+
+| Rejected | Why |
+| --- | --- |
+| Ask only the leader | The leader stays in office when its own link to the sink is cut. |
+| Ask only the voters | This was the first fix. The independent check cut the sink from all of them and replaced a surface's only player: 174 blank ticks. |
+| Ask only the sink | The operator's own link to it may be the one that failed. |
+| Poll until every check passes | One status from a blank tick has nobody on air, and would pass. The command waits only for positive facts: a majority, a standby. |
+
+That check found three more faults:
+
+| Fault | Outcome |
+| --- | --- |
+| Two followers were cut off, and a third was replaced within 30 ms, while they still counted as healthy. There was no quorum until the cut healed, in 12 of 12 runs. | Before it stops a voter, a command lets 250 ms pass, so the status includes every earlier failure. No check can cover a later one. |
+| `restart` handed over to a drained player, which ends the drain. Its error message assumed that the sink would refuse. | `restart` and the drill refuse. |
+| Two `restart` commands at once, for the two players of a surface, blanked 1 or 2 ticks in 4 of 6 runs. | A documented limit. A lock would need a lease in the sink, for two operators who act within one tick. |
+
+The next check found that the standby check had the same window as the majority, and that a search for the
+leader, 0.5 s per paused voter, lay between the checks and the proposal. Players now get the 250 ms too, and
+the first proposal follows the checks directly. A sink that hears the leader but cannot send is still
+refused: the command cannot tell it from one whose only relay does not answer the operator, and stopping it
+resolves both.

@@ -69,9 +69,7 @@ Result<ExitStatus> run_preflight(const PreflightArguments& arguments) {
     checks.at(static_cast<std::size_t>(finding.check)).push_back(finding);
   }
   checks.at(static_cast<std::size_t>(PreflightCheck::kTls)) = check_tls(*config, observation);
-  if (arguments.drill && observation.status && observation.status->presenting) {
-    checks.push_back(run_drill(*config, observation.status->out_of_service));
-  }
+  if (arguments.drill) checks.push_back(run_drill(*config));
   const bool passed = std::ranges::all_of(checks, has_passed);
   (arguments.json ? print_checks_json : print_checks_text)(checks, passed);
   return to_exit_status(passed);

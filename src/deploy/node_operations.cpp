@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "config/endpoints.h"
+#include "consensus/quorum.h"
 #include "http/certificate_chain.h"
 #include "maintenance/maintenance_client.h"
 #include "system/clock.h"
@@ -13,20 +14,25 @@ namespace {
 constexpr Duration kPollInterval = 20ms;
 /// A voter with an empty disk copies the whole log.
 constexpr Duration kCatchUpTimeout = 60s;
+constexpr Duration kQuorumTimeout = 5s;
+/// Exceeds the time for which a failed voter or player is still reported as working.
+constexpr Duration kFailureDetectionDelay = 250ms;
 constexpr Duration kSurfaceTimeout = 2s;
 /// A record that a process sent before it ended is reported for at most this many ticks.
 constexpr std::int64_t kRecordLifetimeTicks = 3;
 
-std::optional<SurfaceStatus> wait_for_surface(
-    const ClusterClient& client, const Rig& rig, SurfaceId surface,
-    const std::function<bool(const SurfaceStatus&)>& condition) {
+Result<SurfaceStatus> wait_for_surface(const ClusterClient& client, const Rig& rig,
+                                       SurfaceId surface,
+                                       const std::function<bool(const SurfaceStatus&)>& condition,
+                                       const std::string& timeout_message) {
   Result<NodeStatus> status;
   const auto is_reached = [&] {
     status = client.fetch_status(rig.get_sink());
     return status && condition(status->surfaces.at(surface.value));
   };
-  if (!poll_until(is_reached, kSurfaceTimeout)) return std::nullopt;
-  return status->surfaces[surface.value];
+  if (poll_until(is_reached, kSurfaceTimeout)) return status->surfaces[surface.value];
+  if (!status) return make_error("the sink does not answer: {}", status.error().message);
+  return make_error("{}", timeout_message);
 }
 
 }  // namespace
@@ -62,20 +68,48 @@ Result<> wait_until_in_service(const ClusterClient& client, const Rig& rig, Node
                     status ? "see its log and `cuelock status`" : status.error().message);
 }
 
+Result<NodeStatus> wait_for_majority_without(const ClusterClient& client, const Rig& rig,
+                                             NodeId node) {
+  // The stage is dark while the sink is replaced, so that does not wait.
+  if (node != rig.get_sink()) std::this_thread::sleep_for(kFailureDetectionDelay);
+  const auto has_majority = [&](const ClusterStatus& status) {
+    return has_majority_without(rig, status.healthy_voters, node);
+  };
+  auto status = client.wait_until(has_majority, kQuorumTimeout);
+  if (status) return status;
+  return make_error("the healthy voters are not a majority without {}; {}", rig.get_node_name(node),
+                    status.error().message);
+}
+
 Result<SurfaceStatus> wait_for_standby(const ClusterClient& client, const Rig& rig,
                                        SurfaceId surface) {
   const auto has_standby = [](const auto& status) { return status.on_air && status.standby; };
-  if (const auto status = wait_for_surface(client, rig, surface, has_standby)) return *status;
-  return make_error("the sink reports no standby for {}", rig.surfaces.at(surface.value).name);
+  return wait_for_surface(client, rig, surface, has_standby,
+                          "the sink reports no standby for " + rig.surfaces.at(surface.value).name);
+}
+
+Result<SurfaceStatus> wait_for_partner(const ClusterClient& client, const Rig& rig, NodeId player) {
+  const NodeId partner = rig.get_partner(player);
+  const auto has_partner = [&](const SurfaceStatus& status) {
+    return status.on_air == partner || status.standby == partner;
+  };
+  return wait_for_surface(client, rig, rig.get_surface(player), has_partner,
+                          "the sink reports no standby for " + rig.get_node_name(player));
 }
 
 Result<> put_on_air(const ClusterClient& client, const Rig& rig, NodeId player) {
+  const std::string name = rig.get_node_name(player);
+  const auto sink_status = client.fetch_status(rig.get_sink());
+  if (!sink_status) return tl::unexpected(sink_status.error());
+  if (sink_status->surfaces.at(rig.get_surface(player).value).drained == player) {
+    return make_error("{0} must take over but is drained; run `cuelock undrain {0}`", name);
+  }
   const auto reply = client.send_sink_command(SinkVerb::kTakeOver, player);
   if (!reply) return tl::unexpected(reply.error());
   const auto is_on_air = [&](const SurfaceStatus& status) { return status.on_air == player; };
-  if (wait_for_surface(client, rig, rig.get_surface(player), is_on_air)) return {};
-  return make_error("{} did not go on air; it must be the standby and not drained",
-                    rig.get_node_name(player));
+  return wait_for_surface(client, rig, rig.get_surface(player), is_on_air,
+                          name + " did not go on air; it must be the standby")
+      .map([](const SurfaceStatus&) {});
 }
 
 Result<> check_tls_files(const ClusterConfig& config, NodeId endpoint, Duration time_ahead) {

@@ -17,11 +17,21 @@ using ProgressHandler = std::function<void(const std::string&)>;
 [[nodiscard]] Result<> wait_until_in_service(const ClusterClient& client, const Rig& rig,
                                              NodeId node);
 
+/// Waits until the healthy voters other than `node` are a majority, and returns that status. The
+/// timeout covers an election.
+[[nodiscard]] Result<NodeStatus> wait_for_majority_without(const ClusterClient& client,
+                                                           const Rig& rig, NodeId node);
+
 /// Waits briefly until the sink reports both players of `surface`.
 [[nodiscard]] Result<SurfaceStatus> wait_for_standby(const ClusterClient& client, const Rig& rig,
                                                      SurfaceId surface);
 
-/// Requests a takeover, and waits until the sink presents `player`.
+/// Waits briefly until the sink reports the partner of `player` on air or as the standby.
+[[nodiscard]] Result<SurfaceStatus> wait_for_partner(const ClusterClient& client, const Rig& rig,
+                                                     NodeId player);
+
+/// Requests a takeover, and waits until the sink presents `player`. Fails if `player` is drained,
+/// because a takeover would end the drain.
 [[nodiscard]] Result<> put_on_air(const ClusterClient& client, const Rig& rig, NodeId player);
 
 /// Fails unless `endpoint` has TLS files that this directory's commands accept `time_ahead` from

@@ -71,17 +71,22 @@ std::vector<PreflightFinding> check_tls(const ClusterConfig& config,
   return findings;
 }
 
-std::vector<PreflightFinding> run_drill(const ClusterConfig& config,
-                                        const SurfaceSet& out_of_service) {
+std::vector<PreflightFinding> run_drill(const ClusterConfig& config) {
   const Rig& rig = config.rig;
   const ClusterClient client(config);
+  const auto status = client.fetch_status(rig.get_sink());
+  if (!status || !status->presenting) {
+    return {{PreflightCheck::kDrill, rig.get_node_name(rig.get_sink()),
+             status ? "is not presenting" : status.error().message,
+             "Start or reconnect the sink, then repeat the drill."}};
+  }
   const auto switch_and_return = [&](const SurfaceStatus& original) {
     return put_on_air(client, rig, original.standby.value())
         .and_then([&] { return wait_for_standby(client, rig, rig.get_surface(*original.on_air)); })
         .and_then([&](const auto&) { return put_on_air(client, rig, *original.on_air); });
   };
   std::vector<PreflightFinding> findings;
-  for (const SurfaceId surface : (rig.get_all_surfaces() - out_of_service).to_vector()) {
+  for (const SurfaceId surface : (rig.get_all_surfaces() - status->out_of_service).to_vector()) {
     const auto result = wait_for_standby(client, rig, surface).and_then(switch_and_return);
     if (result) continue;
     findings.push_back({PreflightCheck::kDrill, rig.surfaces[surface.value].name,

@@ -56,7 +56,6 @@ struct RigObservation {
                                                       const RigObservation& observation);
 
 /// Puts the standby of each in-service surface on air, and then the original player again.
-[[nodiscard]] std::vector<PreflightFinding> run_drill(const ClusterConfig& config,
-                                                      const SurfaceSet& out_of_service);
+[[nodiscard]] std::vector<PreflightFinding> run_drill(const ClusterConfig& config);
 
 }  // namespace cuelock

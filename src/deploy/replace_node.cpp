@@ -1,7 +1,6 @@
 #include "deploy/replace_node.h"
 
 #include "config/endpoints.h"
-#include "consensus/quorum.h"
 #include "maintenance/maintenance_client.h"
 
 namespace cuelock {
@@ -28,16 +27,52 @@ Result<> check_idle(const ClusterConfig& config, NodeId endpoint) {
   return {};
 }
 
+/// The first status, of the sink and then of `healthy_voters`, that satisfies `condition`. A voter
+/// without a link to the sink reports no presentation, although the others relay for it.
+std::optional<NodeStatus> find_status(const ClusterClient& client, const Rig& rig,
+                                      VoterSet healthy_voters, const auto& condition) {
+  auto sources = rig.list_nodes(Role::kVoter);
+  std::erase_if(sources, [&](NodeId voter) { return !healthy_voters[voter.value]; });
+  sources.insert(sources.begin(), rig.get_sink());
+  for (const NodeId source : sources) {
+    if (auto status = client.fetch_status(source); status && condition(*status)) return *status;
+  }
+  return std::nullopt;
+}
+
+/// Fails if a surface would go blank when the current process of `node` is shut out.
+Result<> check_replaceable(const ClusterClient& client, const Rig& rig, VoterSet healthy_voters,
+                           NodeId node) {
+  if (rig.get_role(node) == Role::kVoter) return {};
+  // A sink that is cut off from the voters gets no cues, so it may be replaced while it presents.
+  const auto is_in_use = [&](const ClusterStatus& candidate) {
+    return candidate.presenting && (candidate.leader || node != rig.get_sink());
+  };
+  const auto status = find_status(client, rig, healthy_voters, is_in_use);
+  if (!status) return {};
+  if (node == rig.get_sink()) {
+    return make_error("the sink is presenting, and moving it blanks every surface; stop it first");
+  }
+  const SurfaceStatus& surface = status->surfaces.at(rig.get_surface(node).value);
+  if (surface.on_air != node || surface.standby || wait_for_partner(client, rig, node)) return {};
+  return make_error("{} is on air without a standby; did you mean {}?", rig.get_node_name(node),
+                    rig.get_node_name(rig.get_partner(node)));
+}
+
 /// The leader appends only the next generation, so repeating the proposal to each new leader
 /// assigns the node at most once.
+/// The first proposal goes straight to `leader`, because the checks age while a leader is sought.
 Result<HostTable> commit_assignment(const ClusterConfig& config, const HostAssignment& assignment,
-                                    NodeId endpoint) {
+                                    NodeId endpoint, std::optional<NodeId> leader) {
   const ClusterClient client(config);
   HostTable hosts;
   const auto is_committed = [&] {
-    if (const auto status = client.fetch_status(); status && status->leader) {
-      std::ignore = MaintenanceClient::create_for_node(config, *status->leader)
-                        .propose_assignment(assignment);
+    if (!leader) {
+      if (const auto status = client.fetch_status()) leader = status->leader;
+    }
+    if (const auto receiver = std::exchange(leader, std::nullopt)) {
+      std::ignore =
+          MaintenanceClient::create_for_node(config, *receiver).propose_assignment(assignment);
     }
     hosts = fetch_host_table(config, {&endpoint, 1}, kMaintenanceConnectTimeout);
     return hosts.get_assignment(assignment.node).generation >= assignment.generation;
@@ -60,34 +95,17 @@ Result<HostTable> assign_node(const ClusterConfig& config, NodeId node, NodeId e
     return make_error("{} has been moved {} times, which is the limit; generate a new cluster",
                       config.get_node(node).name, kMaxHostGeneration);
   }
-  return check_idle(config, endpoint)
-      .and_then([&] { return ClusterClient(config).fetch_status(); })
-      .and_then([&](const auto& status) { return check_replaceable(config.rig, status, node); })
-      .and_then([&] { return commit_assignment(config, assignment, endpoint); });
+  if (const auto result = check_idle(config, endpoint); !result)
+    return tl::unexpected(result.error());
+  const ClusterClient client(config);
+  const auto status = wait_for_majority_without(client, config.rig, node);
+  if (!status) return tl::unexpected(status.error());
+  return check_replaceable(client, config.rig, status->healthy_voters, node).and_then([&] {
+    return commit_assignment(config, assignment, endpoint, status->leader);
+  });
 }
 
 }  // namespace
-
-Result<> check_replaceable(const Rig& rig, const ClusterStatus& status, NodeId node) {
-  const std::string name = rig.get_node_name(node);
-  if (!status.leader) {
-    return make_error("a replacement is logged, so it needs a leader; see `cuelock status`");
-  }
-  if (!has_majority_without(rig, status.healthy_voters, node)) {
-    return make_error("a majority of the voters, not counting {}, must be healthy to readmit it",
-                      name);
-  }
-  if (node == rig.get_sink() && status.presenting) {
-    return make_error("the sink is presenting, and moving it blanks every surface; stop it first");
-  }
-  if (rig.get_role(node) != Role::kPlayer) return {};
-  const SurfaceStatus& surface = status.surfaces.at(rig.get_surface(node).value);
-  if (surface.on_air == node && !surface.standby) {
-    return make_error("{} is on air without a standby; did you mean {}?", name,
-                      rig.get_node_name(rig.get_partner(node)));
-  }
-  return {};
-}
 
 Result<> replace_node(ClusterConfig config, NodeId node, NodeId endpoint,
                       const ProgressHandler& report_progress) {

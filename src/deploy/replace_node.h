@@ -4,10 +4,6 @@
 
 namespace cuelock {
 
-/// Fails if the show would suffer when the current process of `node` is shut out. `status` is a
-/// voter's.
-[[nodiscard]] Result<> check_replaceable(const Rig& rig, const ClusterStatus& status, NodeId node);
-
 /// Moves `node` to `endpoint`, which is a spare or its own, and waits until it is in service there.
 /// Repeating an interrupted call is safe. `config.hosts` must be current.
 [[nodiscard]] Result<> replace_node(ClusterConfig config, NodeId node, NodeId endpoint,

@@ -3,27 +3,21 @@
 #include <algorithm>
 
 #include "config/endpoints.h"
-#include "consensus/quorum.h"
 #include "maintenance/maintenance_client.h"
 
 namespace cuelock {
 namespace {
 
 constexpr Duration kStartTimeout = 30s;
-constexpr Duration kQuorumTimeout = 5s;
 
 /// Makes sure that the show does not depend on `node`.
 Result<> ensure_redundancy(const ClusterClient& client, const Rig& rig, NodeId node) {
   if (rig.get_role(node) == Role::kPlayer) {
-    const auto surface = wait_for_standby(client, rig, rig.get_surface(node));
+    const auto surface = wait_for_partner(client, rig, node);
     if (!surface) return tl::unexpected(surface.error());
     return surface->on_air == node ? put_on_air(client, rig, rig.get_partner(node)) : Result<>();
   }
-  const auto is_dispensable = [&](const ClusterStatus& status) {
-    return has_majority_without(rig, status.healthy_voters, node);
-  };
-  if (client.wait_until(is_dispensable, kQuorumTimeout)) return {};
-  return make_error("the other healthy voters are not a majority");
+  return wait_for_majority_without(client, rig, node).map([](const NodeStatus&) {});
 }
 
 Result<> restart_endpoint(const ClusterConfig& config, const ClusterClient& client,

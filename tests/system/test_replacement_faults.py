@@ -1,22 +1,22 @@
 """Nodes move to spares under load, while their old hosts and leaders fail."""
 
-import json
+import math
+import re
 import shutil
-import socket
 import subprocess
 import time
-import tomllib
-from contextlib import nullcontext
+from contextlib import contextmanager, nullcontext
 from dataclasses import replace
 
 import pytest
 
-from checker.frame_checks import check_content
+from checker.continuity import analyze_continuity
+from checker.frame_checks import check_agreement, check_content, check_epochs, check_tick_order
 from checker.ticks import build_ticks
 from harness import faults, network
 from harness.cluster import BINARY, OBSERVER_HOST, run_cuelock
 from harness.recording import parse_row
-from harness.waiting import wait_until
+from harness.replacement import get_refusal, replace_node, restore_node
 
 INTERRUPT_DELAYS_MS = (10, 20, 50, 5, 15, 30, 100, 200)
 
@@ -25,35 +25,54 @@ pytestmark = pytest.mark.parametrize(
 )
 
 
-def wait_for_maintenance_port(cluster, name):
-    configuration = tomllib.loads((cluster.directory / "cluster.toml").read_text())
-    node = (configuration["nodes"] | configuration["spares"])[name]
-
-    def is_listening():
-        with socket.socket() as client:
-            return client.connect_ex((node["host"], node["cluster_port"] + 1)) == 0
-
-    wait_until(is_listening, f"the maintenance port of {name}")
-
-
-@pytest.fixture
-def spare(show):
-    (name,) = show.cluster.spares
-    show.start_nodes([name])
-    wait_for_maintenance_port(show.cluster, name)
-    return name
+def test_replacement_waits_for_a_majority(unstarted_show, show, spare):
+    cluster = show.cluster
+    name, *others = cluster.voters[:3]
+    arguments = ["replace", name, "--with", spare, "--cluster", cluster.directory]
+    with faults.kill_nodes(show, [name]):
+        with faults.kill_nodes(show, others):
+            for node in [*cluster.voters[3:], "sink"]:
+                cluster.wait_for_status(lambda status: not status["leader"], "no leader", node)
+            for node in (name, "sink"):
+                assert "not a majority" in get_refusal(cluster, node, spare)
+            command = subprocess.Popen([BINARY, *arguments])
+            time.sleep(0.3)
+        assert command.wait() == 0
+    restore_node(cluster, name)
+    show.check_promises()
 
 
-def replace_node(cluster, name, *options):
-    run_cuelock("replace", name, *options, "--cluster", cluster.directory)
-    nodes = json.loads(run_cuelock("nodes", cluster.directory, "--json").stdout)
-    cluster.nodes.update({node["name"]: node for node in nodes})
+@contextmanager
+def cut_from_sink(cluster, voters):
+    with network.cut_both_ways(cluster.get_hosts(voters), cluster.get_hosts(["sink"])):
+        for voter in voters:
+            cluster.wait_for_status(lambda status: not status["presenting"], "no sink", voter)
+        yield
 
 
-def restore_node(cluster, name):
-    wait_for_maintenance_port(cluster, name)
-    replace_node(cluster, name, "--restore")
-    cluster.wait_for_redundancy()
+def test_refusals_hold_when_voters_do_not_reach_the_sink(unstarted_show, show, spare):
+    cluster = show.cluster
+    state = cluster.wait_for_standby("surface-0")
+    *voters, relay = cluster.voters
+    with faults.kill_nodes(show, [state["standby"]]), cut_from_sink(cluster, voters):
+        for host in cluster.get_hosts([relay, "sink"]):
+            with network.cut_both_ways([host], [OBSERVER_HOST]):
+                assert "the sink is presenting" in get_refusal(cluster, "sink", spare)
+                assert "without a standby" in get_refusal(cluster, state["on_air"], spare)
+        with cut_from_sink(cluster, [relay]):
+            assert "without a standby" in get_refusal(cluster, state["on_air"], spare)
+    show.check_promises()
+
+
+def test_failures_just_before_the_command_are_counted(unstarted_show, show, spare):
+    _, name, _, *followers = show.cluster.list_voters_leader_first()
+    with faults.isolate_nodes(show, followers):
+        assert "not a majority" in get_refusal(show.cluster, name, spare)
+        show.workload.wait_for_acknowledgements()
+    state = show.cluster.wait_for_standby("surface-0")
+    with faults.pause_nodes(show, [state["on_air"]]):
+        assert "without a standby" in get_refusal(show.cluster, state["standby"], spare)
+    show.check_promises()
 
 
 def test_old_host_returns_with_a_running_process(unstarted_show, show, spare, scale):
@@ -85,6 +104,52 @@ def test_interrupted_replacement_is_repeated_after_an_election(unstarted_show, s
     show.check_promises()
 
 
+def list_undecided_requests(record, cut_ns, replacement_tick):
+    """The cues and cancels that were in progress at the cut, and that the new sink deferred or
+    refused, in log order."""
+    requests = []
+    for attempts in record.group_attempts().values():
+        attempts = [item for item in attempts if item.is_final or item.status != "refused"]
+        final = next((attempt for attempt in attempts if attempt.is_final), None)
+        if not final or attempts[0].sent_at_ns > cut_ns or "log_index" not in final.reply:
+            continue
+        last_original_frame = max(final.reply["requested_frame"], replacement_tick.number)
+        is_changed = final.reply.get("assigned_frame", math.inf) > last_original_frame
+        if is_changed and final.replied_at_ns > replacement_tick.closed_at_ns:
+            requests.append(final.request | final.reply)
+    return sorted(requests, key=lambda request: request["log_index"])
+
+
+def assert_frames_match(record, ticks, undecided_requests, replacement_tick):
+    """The old sink may have released a prefix of `undecided_requests` that no voter learned of."""
+    lines = record.execution_lines
+    violation = first_violation = next(check_content(record, ticks), None)
+    for request in undecided_requests:
+        if violation is None:
+            break
+        removed_id = request.get("target_request_id", request["request_id"])
+        lines = [line for line in lines if line["request_id"] != removed_id]
+        if "actions" in request:
+            # If the old leader deferred the cue, it ran in the first tick that still differs.
+            tick_number = int(re.search(r"tick=(\d+)", violation.detail)[1])
+            frame = max(request["requested_frame"], min(tick_number, replacement_tick.number))
+            lines.append(request | {"assigned_frame": frame})
+        violation = next(check_content(replace(record, execution_lines=lines), ticks), None)
+    assert violation is None, first_violation
+
+
+def check_old_sink(record, cut_ns, replacement_ns):
+    """`record` has the rows of the old sink, which must play on until `replacement_ns`."""
+    ticks = build_ticks(record)
+    early_ticks = [tick for tick in ticks if tick.closed_at_ns < replacement_ns]
+    assert early_ticks[0].closed_at_ns < cut_ns and ticks[-1].closed_at_ns > replacement_ns
+    assert not analyze_continuity(record, early_ticks).violations
+    for check in (check_tick_order, check_agreement, check_epochs):
+        assert not list(check(record, ticks))
+    undecided_requests = list_undecided_requests(record, cut_ns, early_ticks[-1])
+    assert_frames_match(record, ticks, undecided_requests, early_ticks[-1])
+
+
 def test_old_sink_returns_after_an_election(unstarted_show, show, spare):
     cluster = show.cluster
     leader, *followers = cluster.list_voters_leader_first()
@@ -95,12 +160,14 @@ def test_old_sink_returns_after_an_election(unstarted_show, show, spare):
     (old_directory / "data").symlink_to(cluster.directory / "data")
     # The old sink keeps the old leader and one player of each surface.
     with faults.isolate_nodes(show, ["sink", leader, *cluster.players[::2]]):
+        cut_ns = time.monotonic_ns()
         for voter in followers:
             cluster.wait_for_status(
                 lambda status: status["leader"] in followers and not status["presenting"],
                 "a new leader without a sink",
                 voter,
             )
+        replacement_ns = time.monotonic_ns()
         with network.cut_both_ways(cluster.get_hosts(["sink", leader]), [OBSERVER_HOST]):
             replace_node(cluster, "sink", "--with", spare)
         processes = cluster.processes
@@ -109,5 +176,4 @@ def test_old_sink_returns_after_an_election(unstarted_show, show, spare):
     show.check_promises()
     _, *lines = run_cuelock("export", "frames", old_directory).stdout.splitlines()
     record = replace(show.record, rows=[parse_row(line.split(",")) for line in lines])
-    assert any(row.verdict == "presented" for row in record.rows)
-    assert not list(check_content(record, build_ticks(record)))
+    check_old_sink(record, cut_ns, replacement_ns)

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "config/cluster_file.h"
-#include "deploy/replace_node.h"
 #include "maintenance/host_inspection.h"
 
 namespace cuelock {
@@ -100,19 +99,6 @@ TEST_F(Preflight, MissingAssetOfTheShowFailsARedundantRig) {
   ASSERT_EQ(findings.size(), 1);
   EXPECT_EQ(findings[0].check, kMedia);
   EXPECT_EQ(findings[0].severity, Severity::kFailure);
-}
-
-TEST_F(Preflight, NodeOnWhichTheShowDependsIsNotReplaceable) {
-  status_.healthy_voters = 0b011;
-  status_.surfaces[0].standby.reset();
-  for (NodeId node; node <= kStandby; ++node) {
-    EXPECT_EQ(check_replaceable(config_.rig, status_, node).has_value(),
-              node == NodeId(2) || node == kStandby);
-  }
-  status_.presenting = false;
-  EXPECT_TRUE(check_replaceable(config_.rig, status_, kSink));
-  status_.leader.reset();
-  EXPECT_FALSE(check_replaceable(config_.rig, status_, kSink));
 }
 
 }  // namespace
