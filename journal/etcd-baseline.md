@@ -43,3 +43,6 @@ or its price.
 - The first isolation rule matched the leader's local ports, and the run hung. Linux can give one
   ephemeral port to several connections with different destinations, so the rule probably cut off a
   watcher too. Matching port pairs ended the hang.
+- One run per commit seemed enough. Of six runs of the finished code, four had 86 s or more of host stalls, and their
+  ratios for a p99 ranged from 0.1 to 1,120, depending on whose turn the stalls hit. Even the two quiet runs gave 1.5 and 0.6
+  for an array, because two slow bursts in 100 set the p99.

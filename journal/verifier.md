@@ -43,10 +43,12 @@ covered 16 GiB. Two designs were timed on a 304 s recording with 40 GB, on 8 cor
 | Design | Cold | Second run | CPU of the cold run |
 | --- | --- | --- | --- |
 | [12 threads read chunks ahead](experiments/verifier-chunk-workers.patch) | 17.5 s | 5.5 s | 42 s; half of a warm run's samples were wake-ups |
-| **One thread reads 4 MiB extents with `O_DIRECT`** | 6.8 s | 8.3 s | 3.2 s |
+| **One thread reads whole extents with `O_DIRECT`** | 6.8 s | 8.3 s | 3.2 s |
 
-The cache now covers 48 GiB, so a night reads each byte at most once. It then reached 96 times real time. In a
-profile of the first 25 s, the thread waited for half of the time, and the lookup of digests took 30% of the rest.
+With a larger cache, a night reached 96 times real time. In a profile of the first 25 s, the thread waited for half
+of the time, and the lookup of digests took 30% of the rest. The cache was meant to cover 48 GiB but covered 12: its size
+assumed extents of 4 MiB, and they are 1 MiB. With the right size and one thread that reads ahead, a night reached 290
+times real time, for 50 MiB more. The two changes were not timed separately.
 
 With cue lists, a synthetic three-hour show of 2,500 GOs, each a chain of four cues with a follow,
 took 21.6 s (500 times real time) and 16 MB: one run, on a busy 32-core virtual machine.
