@@ -27,7 +27,6 @@ def test_acknowledged_cues_are_on_a_majority_when_all_voters_die(show, scale):
                 time.sleep(0.1)
                 show.end_nodes(voters)
 
-            show.console.close()
             cue = show.console.make_request(actions=[action])
             show.console.send_requests(voters[0], [cue], kill_voters)
             stored_ids = {voter: read_stored_ids(cluster, voter) for voter in cluster.voters}

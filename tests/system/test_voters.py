@@ -28,7 +28,6 @@ def test_leader_and_a_quarter_of_primaries_killed_in_a_burst(show, scale):
             show.end_nodes(names)
 
         burst = show.workload.make_burst(show.console, generator)
-        show.console.close()
         show.console.send_requests(generator.choice(cluster.voters), burst, kill_after_offset)
         show.retry_requests(burst)
         for state in states:

@@ -4,6 +4,7 @@ import http.client
 import itertools
 import json
 import re
+import select
 import time
 
 from checker.record import Attempt
@@ -20,6 +21,12 @@ def get_request_path(request):
     if "media_version" in request:
         return "/v1/media"
     return "/v1/service" if "in_service" in request else "/v1/cues"
+
+
+def is_closed_by_peer(idle_socket):
+    poller = select.poll()
+    poller.register(idle_socket, select.POLLRDHUP)
+    return bool(poller.poll(0))
 
 
 class Console:
@@ -44,18 +51,28 @@ class Console:
         request_id = f"{self.name}-{next(self._request_numbers):07}"
         return {"request_id": request_id, "console": self.name, **fields}
 
-    def send_requests(self, voter, requests, after_send=lambda: None):
-        """Posts one request, or an array of cues, and returns their attempts."""
+    def send_requests(self, voter, requests, after_send=None):
+        """Posts one request, or an array of cues, and returns their attempts.
+
+        `after_send` injects a fault while the request is in flight. An error before it has
+        returned is raised, because the test would otherwise continue without its fault.
+        """
         connection = self._connections[voter]
+        if connection.sock and is_closed_by_peer(connection.sock):
+            connection.close()
         is_array = len(requests) > 1
         body = json.dumps(requests if is_array else requests[0]).encode()
         sent_at_ns = time.monotonic_ns()
         try:
             connection.request("POST", get_request_path(requests[0]), body, self._headers)
-            after_send()
+            if after_send:
+                after_send()
+                after_send = None
             reply = json.load(connection.getresponse())
         except (OSError, http.client.HTTPException):
             connection.close()
+            if after_send:
+                raise
             reply = None
         replied_at_ns = time.monotonic_ns()
         replies = reply if isinstance(reply, list) else [reply] * len(requests)

@@ -80,14 +80,14 @@ def list_alarm_codes(status):
     return [alarm["code"] for alarm in status["alarms"]]
 
 
-def send_activation(show, version, voter, after_send=lambda: None):
+def send_activation(show, version, voter, after_send=None):
     """Returns the final reply to a new activation. Repeats one that a host stall got refused."""
 
     def get_reply():
         request = show.console.make_request(
             media_version=version, max_delay_frames=ACTIVATION_MAX_DELAY_FRAMES
         )
-        show.console.send_requests(voter, [request], next(callbacks, lambda: None))
+        show.console.send_requests(voter, [request], next(callbacks, None))
         reply = show.retry_requests([request])[0]
         return reply.get("reason") != "surface_dark" and reply
 
@@ -95,7 +95,7 @@ def send_activation(show, version, voter, after_send=lambda: None):
     return wait_until(get_reply, f"the activation of {version}")
 
 
-def activate_version(show, version, voter="voter-0", after_send=lambda: None):
+def activate_version(show, version, voter="voter-0", after_send=None):
     reply = send_activation(show, version, voter, after_send)
     assert reply["status"] == "acknowledged", f"the activation of {version} returned {reply}"
     return reply

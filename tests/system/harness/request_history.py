@@ -86,7 +86,6 @@ class RequestHistory:
             time.sleep(self.generator.uniform(0, 0.01))
             cluster.end_nodes([leader], signal.SIGKILL)
 
-        self.console.close()
         self.console.send_requests(follower, cues[:ARRAY_CUE_COUNT], kill_leader)
         cluster.start_nodes([leader])
         acknowledged_count = sum(item.status == "acknowledged" for item in self.add_requests(cues))
