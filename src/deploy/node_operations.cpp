@@ -68,10 +68,12 @@ Result<> wait_until_in_service(const ClusterClient& client, const Rig& rig, Node
                     status ? "see its log and `cuelock status`" : status.error().message);
 }
 
+void wait_for_failure_detection() {
+  std::this_thread::sleep_for(kFailureDetectionDelay);
+}
+
 Result<NodeStatus> wait_for_majority_without(const ClusterClient& client, const Rig& rig,
                                              NodeId node) {
-  // The stage is dark while the sink is replaced, so that does not wait.
-  if (node != rig.get_sink()) std::this_thread::sleep_for(kFailureDetectionDelay);
   const auto has_majority = [&](const ClusterStatus& status) {
     return has_majority_without(rig, status.healthy_voters, node);
   };

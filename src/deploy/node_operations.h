@@ -17,6 +17,9 @@ using ProgressHandler = std::function<void(const std::string&)>;
 [[nodiscard]] Result<> wait_until_in_service(const ClusterClient& client, const Rig& rig,
                                              NodeId node);
 
+/// After this call, a status includes every failure that preceded it.
+void wait_for_failure_detection();
+
 /// Waits until the healthy voters other than `node` are a majority, and returns that status. The
 /// timeout covers an election.
 [[nodiscard]] Result<NodeStatus> wait_for_majority_without(const ClusterClient& client,

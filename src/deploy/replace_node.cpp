@@ -62,9 +62,9 @@ Result<> check_replaceable(const ClusterClient& client, const Rig& rig, VoterSet
 /// The leader appends only the next generation, so repeating the proposal to each new leader
 /// assigns the node at most once.
 /// The first proposal goes straight to `leader`, because the checks age while a leader is sought.
-Result<HostTable> commit_assignment(const ClusterConfig& config, const HostAssignment& assignment,
-                                    NodeId endpoint, std::optional<NodeId> leader) {
-  const ClusterClient client(config);
+Result<HostTable> commit_assignment(const ClusterClient& client, const ClusterConfig& config,
+                                    const HostAssignment& assignment, NodeId endpoint,
+                                    std::optional<NodeId> leader) {
   HostTable hosts;
   const auto is_committed = [&] {
     if (!leader) {
@@ -97,11 +97,13 @@ Result<HostTable> assign_node(const ClusterConfig& config, NodeId node, NodeId e
   }
   if (const auto result = check_idle(config, endpoint); !result)
     return tl::unexpected(result.error());
+  // The stage is dark while the sink is replaced, so that does not wait.
+  if (node != config.rig.get_sink()) wait_for_failure_detection();
   const ClusterClient client(config);
   const auto status = wait_for_majority_without(client, config.rig, node);
   if (!status) return tl::unexpected(status.error());
   return check_replaceable(client, config.rig, status->healthy_voters, node).and_then([&] {
-    return commit_assignment(config, assignment, endpoint, status->leader);
+    return commit_assignment(client, config, assignment, endpoint, status->leader);
   });
 }
 

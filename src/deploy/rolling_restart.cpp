@@ -17,6 +17,7 @@ Result<> ensure_redundancy(const ClusterClient& client, const Rig& rig, NodeId n
     if (!surface) return tl::unexpected(surface.error());
     return surface->on_air == node ? put_on_air(client, rig, rig.get_partner(node)) : Result<>();
   }
+  wait_for_failure_detection();
   return wait_for_majority_without(client, rig, node).map([](const NodeStatus&) {});
 }
 

@@ -34,10 +34,6 @@ def cluster(unstarted_cluster):
     return unstarted_cluster
 
 
-def run_command(cluster, *arguments, **options):
-    return run_cuelock(*arguments, "--cluster", cluster.directory, **options)
-
-
 def fetch_response(cluster, name, method, path, body=None):
     """Returns the status, the media type and the body, which is decoded if it is JSON."""
     with closing(cluster.create_connection(name)) as connection:
@@ -107,19 +103,19 @@ def test_transport_commands_move_the_playhead(cluster):
         ("performance start Leeds", None, "1"),
     ]
     for command, fired_cue, next_cue in steps:
-        reply = json.loads(run_command(cluster, *command.split(), "--json").stdout)
+        reply = json.loads(cluster.run_command(*command.split(), "--json").stdout)
         assert fired_cue is None or reply["cue_number"] == fired_cue, command
-        assert f"main: next is cue {next_cue} " in run_command(cluster, "status").stdout, command
+        assert f"main: next is cue {next_cue} " in cluster.run_command("status").stdout, command
 
     for command in ["pause", "chase disarm", "performance end", "cue level 0.5 --surfaces all"]:
-        run_command(cluster, *command.split())
-    assert "unknown_cue" in run_command(cluster, "go", "99", expected_status=1).stdout
-    report = run_command(cluster, "status").stdout
+        cluster.run_command(*command.split())
+    assert "unknown_cue" in cluster.run_command("go", "99", expected_status=1).stdout
+    report = cluster.run_command("status").stdout
     for expected in ['Performance 2 "Leeds", ended', "chase DISARMED, PAUSED", "ALARM go_refused"]:
         assert expected in report
     for command in ["resume", "chase arm", "stop", "go"]:
-        run_command(cluster, *command.split())
-    status = json.loads(run_command(cluster, "status", "--json").stdout)
+        cluster.run_command(*command.split())
+    status = json.loads(cluster.run_command("status", "--json").stdout)
     assert (status["paused"], status["chase_armed"], status["refused_go"]) == (False, True, None)
 
 
@@ -131,8 +127,8 @@ def test_cues_address_the_surface_groups_of_a_loaded_show(cluster):
     assert status == 200, reply
     assert "right" in fetch_response(cluster, "voter-0", "get", "/v1/show.toml")[2]
     action = {"type": "stop", "surfaces": "right", "layer": 0}
-    run_command(cluster, "cue", "stop", "--surfaces", "right")
-    run_command(cluster, "cue", "--file", "-", stdin_text=json.dumps({"actions": [action]}))
+    cluster.run_command("cue", "stop", "--surfaces", "right")
+    cluster.run_command("cue", "--file", "-", stdin_text=json.dumps({"actions": [action]}))
     assert [action["surfaces"] for action in export_actions(cluster)] == [["surface-1"]] * 2
 
 
@@ -154,14 +150,14 @@ def test_sink_commands_and_panic_work_without_voters(cluster):
         ("restore", 0, False),
         ("panic", 1, True),
     ]:
-        run_command(cluster, command, expected_status=exit_status)
+        cluster.run_command(command, expected_status=exit_status)
         assert cluster.get_status()["muted"] == muted
 
     player = cluster.wait_for_standby("surface-0")["on_air"]
-    run_command(cluster, "drain", player)
+    cluster.run_command("drain", player)
     cluster.wait_for_surface("surface-0", lambda state: state["standby"] == player, "a drain")
-    run_command(cluster, "undrain", player)
-    run_command(cluster, "takeover", player)
+    cluster.run_command("undrain", player)
+    cluster.run_command("takeover", player)
     cluster.wait_for_surface("surface-0", lambda state: state["on_air"] == player, "a takeover")
 
     command = [BINARY, "status", "--watch", "--json", "--cluster", cluster.directory]
@@ -245,9 +241,9 @@ def test_tls_protects_http_and_websocket(unstarted_cluster):
     for node in json.loads(run_cuelock("nodes", directory, "--json").stdout):
         cluster.nodes[node["name"]] = node
     cluster.start_nodes(cluster.nodes)
-    run_command(cluster, "status", "--wait", "redundant")
-    run_command(cluster, "go")
-    run_command(cluster, "mute")
+    cluster.run_command("status", "--wait", "redundant")
+    cluster.run_command("go")
+    cluster.run_command("mute")
 
     action = {"type": "stop", "surfaces": "all", "layer": 0}
     cues = [{"request_id": f"tls-{index}", "actions": [action]} for index in range(1500)]
@@ -268,7 +264,7 @@ def test_tls_protects_http_and_websocket(unstarted_cluster):
     with pytest.raises((OSError, http.client.HTTPException)):
         cluster.send_http_request(VOTER, "GET", "/v1/status")
 
-    result = run_command(cluster, "status", "--node", "voter-2", expected_status=1)
+    result = cluster.run_command("status", "--node", "voter-2", expected_status=1)
     assert "certificate verify failed" in result.stderr
     create_certificate(directory, "tls", cluster.get_hosts(cluster.voters))
-    assert "certificate verify failed" in run_command(cluster, "status", expected_status=1).stderr
+    assert "certificate verify failed" in cluster.run_command("status", expected_status=1).stderr

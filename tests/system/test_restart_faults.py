@@ -10,17 +10,12 @@ import pytest
 
 from checker.record import SinkRun
 from harness import faults
-from harness.cluster import run_cuelock
 from harness.replacement import get_refusal, replace_node, wait_for_maintenance_port
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize(
     "unstarted_show", [pytest.param({"spare_count": 1}, id="1_spare")], indirect=True
 )
-
-
-def run_command(cluster, *arguments, expected_status=0):
-    return run_cuelock(*arguments, "--cluster", cluster.directory, expected_status=expected_status)
 
 
 def count_starts(cluster):
@@ -32,7 +27,7 @@ def count_starts(cluster):
 
 
 def list_moved_nodes(cluster):
-    nodes = json.loads(run_command(cluster, "nodes", "--json").stdout)
+    nodes = json.loads(cluster.run_command("nodes", "--json").stdout)
     return [node["name"] for node in nodes if "spare" in node]
 
 
@@ -47,9 +42,9 @@ def test_rolling_restart_omits_a_sink_on_a_spare(unstarted_show, show, spare):
     cluster.wait_for_redundancy()
     start_counts = count_starts(cluster)
     for name in ("sink", spare):
-        result = run_command(cluster, "restart", "voter-0", name, expected_status=2)
+        result = cluster.run_command("restart", "voter-0", name, expected_status=2)
         assert "blanks every surface" in result.stderr
-    run_command(cluster, "restart", "--all")
+    cluster.run_command("restart", "--all")
     assert not show.check_promises().totals["blanks_unexcused"]
     assert count_starts(cluster) - start_counts == Counter(cluster.voters + cluster.players)
 
@@ -62,7 +57,7 @@ def test_restart_proceeds_when_the_leader_fails(unstarted_show, show):
         names = [followers[-1], cluster.wait_for_standby("surface-0")["on_air"]]
         start_counts = count_starts(cluster)
         with inject_fault(show, [leader]):
-            run_command(cluster, "restart", *names)
+            cluster.run_command("restart", *names)
             assert count_starts(cluster) - start_counts == Counter(names)
             show.workload.wait_for_acknowledgements()
     assert not show.check_promises().totals["blanks_unexcused"]
@@ -81,9 +76,9 @@ def test_only_player_on_a_spare_is_not_restarted_or_restored(unstarted_show, sho
             lambda state: state["on_air"] == name and not state["standby"],
             "the loss of the standby",
         )
-        result = run_command(cluster, "restart", spare, "surface-1-a", expected_status=1)
+        result = cluster.run_command("restart", spare, "surface-1-a", expected_status=1)
         assert "no standby" in result.stderr
-        result = run_command(cluster, "replace", name, "--restore", expected_status=1)
+        result = cluster.run_command("replace", name, "--restore", expected_status=1)
         assert "without a standby" in result.stderr
     show.check_promises()
     assert count_starts(cluster) == start_counts and list_moved_nodes(cluster) == [name]
@@ -103,7 +98,7 @@ def test_voter_of_a_minimal_majority_is_not_restarted_or_replaced(unstarted_show
         # Each command waits 5 s for more voters, so they run concurrently.
         with ThreadPoolExecutor() as executor:
             refusals = executor.map(lambda node: get_refusal(cluster, node, spare), [name, leader])
-            result = run_command(cluster, "restart", name, expected_status=1)
+            result = cluster.run_command("restart", name, expected_status=1)
         assert all("not a majority" in message for message in [result.stderr, *refusals])
         show.workload.wait_for_acknowledgements()
     show.check_promises()
@@ -113,12 +108,12 @@ def test_voter_of_a_minimal_majority_is_not_restarted_or_replaced(unstarted_show
 def test_restart_and_drill_keep_a_drain(unstarted_show, show, spare):
     cluster = show.cluster
     drained, partner = cluster.get_players("surface-0")
-    run_command(cluster, "drain", drained)
+    cluster.run_command("drain", drained)
     cluster.wait_for_surface("surface-0", lambda state: state["standby"] == drained, "the drain")
     start_counts = count_starts(cluster)
-    assert "is drained" in run_command(cluster, "restart", partner, expected_status=1).stderr
-    assert "is drained" in run_command(cluster, "preflight", "--drill", expected_status=1).stdout
-    run_command(cluster, "restart", drained)
+    assert "is drained" in cluster.run_command("restart", partner, expected_status=1).stderr
+    assert "is drained" in cluster.run_command("preflight", "--drill", expected_status=1).stdout
+    cluster.run_command("restart", drained)
     assert cluster.wait_for_standby("surface-0")["drained"] == [drained]
     show.check_promises()
     assert count_starts(cluster) - start_counts == Counter([drained])
@@ -126,7 +121,7 @@ def test_restart_and_drill_keep_a_drain(unstarted_show, show, spare):
 
 def test_drill_fails_without_a_sink(unstarted_show, show, spare):
     with faults.kill_nodes(show, ["sink"]):
-        result = run_command(show.cluster, "preflight", "--drill", expected_status=1)
+        result = show.cluster.run_command("preflight", "--drill", expected_status=1)
     assert re.search("drill +failed", result.stdout)
 
 
@@ -135,7 +130,7 @@ def test_player_that_sends_no_records_is_restarted(unstarted_show, show):
     name, start_counts = cluster.wait_for_standby("surface-0")["standby"], count_starts(cluster)
     with ThreadPoolExecutor() as executor, faults.isolate_nodes(show, [name]):
         cluster.wait_for_surface("surface-0", lambda state: not state["standby"], "no standby")
-        restart = executor.submit(run_command, cluster, "restart", name)
+        restart = executor.submit(cluster.run_command, "restart", name)
         wait_until(lambda: restart.done() or count_starts(cluster) != start_counts, "the restart")
     restart.result()
     assert not show.check_promises().totals["blanks_unexcused"]

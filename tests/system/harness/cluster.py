@@ -62,6 +62,9 @@ class Cluster:
         while self._mounts:
             namespace.unmount_directory(self._mounts.pop())
 
+    def run_command(self, *arguments, **options):
+        return run_cuelock(*arguments, "--cluster", self.directory, **options)
+
     def get_hosts(self, names):
         return [self.nodes[name]["host"] for name in names]
 

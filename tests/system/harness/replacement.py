@@ -20,7 +20,7 @@ def wait_for_maintenance_port(cluster, name):
 
 
 def replace_node(cluster, name, *options):
-    run_cuelock("replace", name, *options, "--cluster", cluster.directory)
+    cluster.run_command("replace", name, *options)
     nodes = json.loads(run_cuelock("nodes", cluster.directory, "--json").stdout)
     cluster.nodes.update({node["name"]: node for node in nodes})
 
@@ -32,5 +32,4 @@ def restore_node(cluster, name):
 
 
 def get_refusal(cluster, name, spare):
-    arguments = ["replace", name, "--with", spare, "--cluster", cluster.directory]
-    return run_cuelock(*arguments, expected_status=1).stderr
+    return cluster.run_command("replace", name, "--with", spare, expected_status=1).stderr

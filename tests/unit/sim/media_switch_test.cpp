@@ -110,10 +110,7 @@ TEST_F(MediaSwitchTest, RestartedPlayerGetsTheVersionFromASnapshot) {
   };
   const auto snapshot_count = count_snapshots();
   // The sink would answer a fetch with the whole log.
-  const auto is_fetch = [](const Message& message) {
-    return std::holds_alternative<FetchRequest>(message);
-  };
-  drop_messages({standby}, {sink_}, is_fetch, kCatchUpTimeout);
+  drop_messages({standby}, {sink_}, is_message<FetchRequest>, kCatchUpTimeout);
   start_nodes({standby});
   advance_time(kCatchUpTimeout);
   EXPECT_GT(count_snapshots(), snapshot_count);
