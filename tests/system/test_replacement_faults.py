@@ -18,6 +18,8 @@ from harness.cluster import BINARY, OBSERVER_HOST, run_cuelock
 from harness.recording import parse_row
 from harness.replacement import get_refusal, replace_node, restore_node
 
+# `replace` waits this long before its checks; the interruptions are timed from then.
+FAILURE_DETECTION_MS = 250
 INTERRUPT_DELAYS_MS = (10, 20, 50, 5, 15, 30, 100, 200)
 
 pytestmark = pytest.mark.parametrize(
@@ -93,7 +95,7 @@ def test_interrupted_replacement_is_repeated_after_an_election(unstarted_show, s
         leader, name, *_ = cluster.list_voters_leader_first()
         arguments = ["replace", name, "--with", spare, "--cluster", cluster.directory]
         with subprocess.Popen([BINARY, *arguments]) as command:
-            time.sleep(delay_ms / 1000)
+            time.sleep((FAILURE_DETECTION_MS + delay_ms) / 1000)
             with faults.kill_nodes(show, [leader]):
                 command.kill()
         show.workload.wait_for_acknowledgements()
@@ -133,6 +135,7 @@ def assert_frames_match(record, ticks, undecided_requests, replacement_tick):
             # If the old leader deferred the cue, it ran in the first tick that still differs.
             tick_number = int(re.search(r"tick=(\d+)", violation.detail)[1])
             frame = max(request["requested_frame"], min(tick_number, replacement_tick.number))
+            assert frame <= request["requested_frame"] + request.get("max_delay_frames", 60)
             lines.append(request | {"assigned_frame": frame})
         violation = next(check_content(replace(record, execution_lines=lines), ticks), None)
     assert violation is None, first_violation

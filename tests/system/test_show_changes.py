@@ -6,6 +6,14 @@ from checker.record import PERFORMANCE_VERBS, get_operation
 from harness import faults
 
 
+def is_performance_change(request_or_line):
+    return get_operation(request_or_line).get("verb") in PERFORMANCE_VERBS
+
+
+def has_several_operations(request_or_line):
+    return len(request_or_line.get("operations", [])) > 1
+
+
 def test_loads_and_performances_under_mixed_faults(unstarted_changing_show, scale):
     show, cluster = unstarted_changing_show, unstarted_changing_show.cluster
     min_count = 3 * scale.repeat_count
@@ -16,8 +24,10 @@ def test_loads_and_performances_under_mixed_faults(unstarted_changing_show, scal
         with faults.kill_nodes(show, [cluster.wait_for_leader()]):
             time.sleep(0.2)
     show.wait_for_loads(min_count)
+    predicates = (is_performance_change, has_several_operations)
+    for predicate in predicates:
+        show.wait_for_released_requests(predicate, min_count)
     show.check_promises()
     show.figures.update({f"loads_{status}": count for status, count in show.load_counts.items()})
-    lines = show.record.cues
-    assert sum(get_operation(line).get("verb") in PERFORMANCE_VERBS for line in lines) >= min_count
-    assert sum(len(line.get("operations", [])) > 1 for line in lines) >= min_count
+    for predicate in predicates:
+        assert sum(map(predicate, show.record.cues)) >= min_count, predicate.__name__

@@ -60,6 +60,8 @@ def exceed_preallocation(history):
     action = dict(type="fade", surfaces="all", layer=15, opacity=0.5, duration_frames=2**30)
     for _ in range(LARGE_CUE_COUNT):
         history.add_request(history.make_request(actions=[action] * 1024))
+    # A working disk has every entry by then.
+    time.sleep(LOSS_WINDOW_S)
     assert find_missing_ids(history), "no write of the cue log failed"
 
 

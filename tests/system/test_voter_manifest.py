@@ -21,6 +21,9 @@ def test_activation_succeeds_while_one_voter_lacks_the_manifest(unstarted_show, 
     (attempt,) = show.console.send_requests(outdated_voter, [request])
     assert attempt.reply.get("reason") == "manifest_missing", attempt
     assert show.retry_requests([request], voters)[0]["status"] == "acknowledged"
+    cluster.wait_for_status(
+        lambda status: status["media_version"] == version, "the activation", outdated_voter
+    )
     show.acknowledge_play_cue(cluster.surfaces, asset=media.ADDED_ASSET)
     show.workload.wait_for_acknowledgements(100)
     shutil.copytree(cluster.directory / "versions", directories[outdated_voter] / "versions")

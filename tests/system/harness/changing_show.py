@@ -46,6 +46,14 @@ class ChangingShow(ListShow):
 
         wait_until(has_load_count, f"{load_count} acknowledged show loads")
 
+    def wait_for_released_requests(self, predicate, request_count):
+        def has_request_count():
+            self._raise_errors()
+            attempts = [item for item in self.list_attempts() if predicate(item.request)]
+            return len({item.request_id for item in attempts if item.is_released}) >= request_count
+
+        wait_until(has_request_count, f"{request_count} released requests: {predicate.__name__}")
+
     def list_attempts(self):
         return super().list_attempts() + self._loader.attempts + self._stage_manager.attempts
 
@@ -83,14 +91,15 @@ class ChangingShow(ListShow):
             voter = generator.choice(self.cluster.voters)
             if self._is_closed:
                 raise RuntimeError("the show was closed during a load")
-            if not self._loader.send_requests(voter, [request])[0].is_final:
+            process = self.cluster.processes.get(voter)
+            if not (process and self._loader.send_requests(voter, [request])[0].is_final):
                 return None
             try:
                 status = self.cluster.send_http_request(voter, "GET", "/v1/status")[1]
             except (OSError, http.client.HTTPException):
                 return None
-            # The open connection fails if the voter has restarted since the first reply.
-            return self._loader.send_requests(voter, [request])[0].is_final and status["show"]
+            # A voter that has restarted since its reply may lack the load.
+            return self.cluster.processes.get(voter) is process and status["show"]
 
         return wait_until(read_status, "the loaded show")
 
