@@ -20,7 +20,7 @@ from harness.replacement import get_refusal, replace_node, restore_node
 
 # `replace` waits this long before its checks; the interruptions are timed from then.
 FAILURE_DETECTION_MS = 250
-INTERRUPT_DELAYS_MS = (10, 20, 50, 5, 15, 30, 100, 200)
+INTERRUPT_DELAYS_MS = (10, 20, 25, 30, 50, 5, 15, 100, 200)
 
 pytestmark = pytest.mark.parametrize(
     "unstarted_show", [pytest.param({"spare_count": 1}, id="1_spare")], indirect=True
@@ -91,7 +91,7 @@ def test_old_host_returns_with_a_running_process(unstarted_show, show, spare, sc
 
 def test_interrupted_replacement_is_repeated_after_an_election(unstarted_show, show, spare, scale):
     cluster = show.cluster
-    for delay_ms in INTERRUPT_DELAYS_MS[: 2 * scale.repeat_count]:
+    for delay_ms in INTERRUPT_DELAYS_MS[: 4 * scale.repeat_count]:
         leader, name, *_ = cluster.list_voters_leader_first()
         arguments = ["replace", name, "--with", spare, "--cluster", cluster.directory]
         with subprocess.Popen([BINARY, *arguments]) as command:
