@@ -17,10 +17,12 @@ const NO_RESULT = {
 };
 
 /**
- * Whether no other attempt can get a different result.
+ * Whether no other attempt can get a different result. This page names no asset or surface group,
+ * so a request that is invalid on one node is invalid on all.
  * @param {CommandResult} result
  */
 function isFinal(result) {
+  if (result.reason === "invalid_request") return true;
   return result.status === "acknowledged" || Boolean(result.final || result.log_index);
 }
 

@@ -143,10 +143,8 @@ InvalidRequest describe_invalid_request(JsonElement json, Error error, const Nam
   FieldReader reader(json);
   const auto request_id = reader.read_string("request_id");
   const auto version = parse_media_version(reader.read_string("media_version"));
-  const bool is_final = !error.message.ends_with(kSurfaceExpectation);
   return {std::move(error), std::string(request_id.size() <= kMaxIdentifierBytes ? request_id : ""),
-          version && names.find_media_switch(*version) == nullptr ? version : std::nullopt,
-          is_final};
+          version && names.find_media_switch(*version) == nullptr ? version : std::nullopt};
 }
 
 }  // namespace

@@ -16,14 +16,13 @@ struct RequestDefaults {
   std::string console;
 };
 
+/// Its refusal is not final: a voter with a newer show or manifest may accept the request.
 struct InvalidRequest {
   Error error;
   /// Empty unless the request has a valid one.
   std::string request_id;
   /// The version to activate, if it is not staged.
   std::optional<MediaVersion> missing_version;
-  /// False for an unknown name in `surfaces`, which another voter may know as a group.
-  bool is_final = true;
 };
 
 /// The independent requests of one body.

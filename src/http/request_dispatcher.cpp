@@ -13,7 +13,7 @@ HttpResponse make_invalid_response(const InvalidRequest& request,
                                    std::optional<MediaVersion> missing_version) {
   auto json = missing_version
                   ? encode_missing_manifest(*missing_version, request.error)
-                  : encode_refusal("invalid_request", request.error.message, request.is_final);
+                  : encode_refusal("invalid_request", request.error.message, /*final=*/false);
   json["request_id"] =
       request.request_id.empty() ? nullptr : boost::json::value(request.request_id);
   return {missing_version ? 503U : 400U, serialize(json)};

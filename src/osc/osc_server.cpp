@@ -143,8 +143,8 @@ void OscServer::expire_sessions() {
 
 void OscServer::reject_input(const OscPeer& peer, const std::string& address, const Error& error) {
   context_.report_ignored_input("OSC", peer.console, error.message);
-  send_message(peer,
-               make_reply(address, false, encode_refusal("invalid_request", error.message, true)));
+  send_message(peer, make_reply(address, false,
+                                encode_refusal("invalid_request", error.message, /*final=*/false)));
 }
 
 void OscServer::send_message(const OscPeer& peer, const OscMessage& message) {

@@ -88,6 +88,13 @@ TEST_F(DispatchTest, GivesNoFinalRefusalWithoutTheActiveManifest) {
   EXPECT_THAT(response.body, HasSubstr(R"("reason":"manifest_missing","final":false)"));
 }
 
+TEST_F(DispatchTest, GivesNoFinalRefusalBeforeThisVoterLearnsOfTheSwitch) {
+  for (const auto& [asset, position] : {std::pair("encore", 0), std::pair("asset-2", 600)}) {
+    EXPECT_FALSE(post_play(asset, position));
+    EXPECT_THAT(response.body, HasSubstr(R"("reason":"invalid_request","final":false)"));
+  }
+}
+
 TEST_F(DispatchTest, GivesNoFinalRefusalForAGroupThatThisVoterDoesNotKnow) {
   constexpr std::string_view kCue =
       R"({"request_id": "a", "actions": [{"type": "stop", "surfaces": ["wall"], "layer": 99}]})";
@@ -96,7 +103,7 @@ TEST_F(DispatchTest, GivesNoFinalRefusalForAGroupThatThisVoterDoesNotKnow) {
   hub.deliver_show(make_show_status().show);
   run_handlers(hub);
   EXPECT_FALSE(post_body(Endpoint::kCues, kCue));
-  EXPECT_THAT(response.body, HasSubstr(R"("final":true,"message":"actions[0].layer)"));
+  EXPECT_THAT(response.body, HasSubstr(R"("final":false,"message":"actions[0].layer)"));
 }
 
 }  // namespace
