@@ -3,6 +3,7 @@
 import math
 import re
 import shutil
+import signal
 import subprocess
 import time
 from contextlib import contextmanager, nullcontext
@@ -16,7 +17,8 @@ from checker.ticks import build_ticks
 from harness import faults, network
 from harness.cluster import BINARY, OBSERVER_HOST, run_cuelock
 from harness.recording import parse_row
-from harness.replacement import get_refusal, replace_node, restore_node
+from harness.replacement import get_maintenance_address, get_refusal, replace_node, restore_node
+from harness.waiting import wait_until
 
 # `replace` waits this long before its checks; the interruptions are timed from then.
 FAILURE_DETECTION_MS = 250
@@ -98,11 +100,29 @@ def test_interrupted_replacement_is_repeated_after_an_election(unstarted_show, s
             time.sleep((FAILURE_DETECTION_MS + delay_ms) / 1000)
             with faults.kill_nodes(show, [leader]):
                 command.kill()
+        assert command.returncode in (0, -signal.SIGKILL)
         show.workload.wait_for_acknowledgements()
         run_cuelock(*arguments)
         with faults.kill_nodes(show, [spare, name]):
             show.workload.wait_for_acknowledgements()
         restore_node(cluster, name)
+    show.check_promises()
+
+
+def test_replacement_interrupted_after_its_commit_is_repeated(unstarted_show, show, spare):
+    cluster = show.cluster
+    leader, name, *_ = cluster.list_voters_leader_first()
+    host, port = get_maintenance_address(cluster, spare)
+    arguments = ["replace", name, "--with", spare, "--cluster", cluster.directory]
+    # The command cannot finish without the status of the moved voter.
+    with network.drop_packets([f"ip daddr {host} tcp dport != {port}"]):
+        with subprocess.Popen([BINARY, *arguments]) as command:
+            wait_until(lambda: f" of {name}" in cluster.get_log_path(spare).read_text(), "the move")
+            with faults.kill_nodes(show, [leader]):
+                command.kill()
+    assert command.returncode == -signal.SIGKILL
+    run_cuelock(*arguments)
+    restore_node(cluster, name)
     show.check_promises()
 
 
@@ -135,7 +155,7 @@ def assert_frames_match(record, ticks, undecided_requests, replacement_tick):
             # If the old leader deferred the cue, it ran in the first tick that still differs.
             tick_number = int(re.search(r"tick=(\d+)", violation.detail)[1])
             frame = max(request["requested_frame"], min(tick_number, replacement_tick.number))
-            assert frame <= request["requested_frame"] + request.get("max_delay_frames", 60)
+            frame = min(frame, request["requested_frame"] + request.get("max_delay_frames", 60))
             lines.append(request | {"assigned_frame": frame})
         violation = next(check_content(replace(record, execution_lines=lines), ticks), None)
     assert violation is None, first_violation

@@ -63,6 +63,7 @@ def exceed_preallocation(history):
     # A working disk has every entry by then.
     time.sleep(LOSS_WINDOW_S)
     assert find_missing_ids(history), "no write of the cue log failed"
+    history.add_request(history.make_cue())
 
 
 def test_sigterm_retries_a_failed_write(history):

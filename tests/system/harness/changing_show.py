@@ -46,13 +46,10 @@ class ChangingShow(ListShow):
 
         wait_until(has_load_count, f"{load_count} acknowledged show loads")
 
-    def wait_for_released_requests(self, predicate, request_count):
-        def has_request_count():
-            self._raise_errors()
-            attempts = [item for item in self.list_attempts() if predicate(item.request)]
-            return len({item.request_id for item in attempts if item.is_released}) >= request_count
-
-        wait_until(has_request_count, f"{request_count} released requests: {predicate.__name__}")
+    def count_released_requests(self, predicate):
+        self._raise_errors()
+        attempts = [item for item in self.list_attempts() if predicate(item.request)]
+        return len({item.request_id for item in attempts if item.is_released})
 
     def list_attempts(self):
         return super().list_attempts() + self._loader.attempts + self._stage_manager.attempts

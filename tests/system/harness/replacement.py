@@ -8,13 +8,18 @@ from .cluster import run_cuelock
 from .waiting import wait_until
 
 
-def wait_for_maintenance_port(cluster, name):
+def get_maintenance_address(cluster, name):
     configuration = tomllib.loads((cluster.directory / "cluster.toml").read_text())
     node = (configuration["nodes"] | configuration["spares"])[name]
+    return node["host"], node["cluster_port"] + 1
+
+
+def wait_for_maintenance_port(cluster, name):
+    address = get_maintenance_address(cluster, name)
 
     def is_listening():
         with socket.socket() as client:
-            return client.connect_ex((node["host"], node["cluster_port"] + 1)) == 0
+            return client.connect_ex(address) == 0
 
     wait_until(is_listening, f"the maintenance port of {name}")
 
