@@ -98,6 +98,7 @@ def test_interrupted_replacement_is_repeated_after_an_election(unstarted_show, s
         arguments = ["replace", name, "--with", spare, "--cluster", cluster.directory]
         with subprocess.Popen([BINARY, *arguments]) as command:
             time.sleep((FAILURE_DETECTION_MS + delay_ms) / 1000)
+            command.send_signal(signal.SIGSTOP)
             with faults.kill_nodes(show, [leader]):
                 command.kill()
         assert command.returncode in (0, -signal.SIGKILL)
@@ -118,6 +119,7 @@ def test_replacement_interrupted_after_its_commit_is_repeated(unstarted_show, sh
     with network.drop_packets([f"ip daddr {host} tcp dport != {port}"]):
         with subprocess.Popen([BINARY, *arguments]) as command:
             wait_until(lambda: f" of {name}" in cluster.get_log_path(spare).read_text(), "the move")
+            command.send_signal(signal.SIGSTOP)
             with faults.kill_nodes(show, [leader]):
                 command.kill()
     assert command.returncode == -signal.SIGKILL

@@ -5,7 +5,6 @@ import pytest
 
 from harness import media
 from harness.show import TEST_LAYER
-from harness.waiting import wait_until
 
 
 @pytest.mark.parametrize("voter_index", [0, 1], ids=["leader", "follower"])
@@ -38,7 +37,10 @@ def test_activation_succeeds_while_one_voter_lacks_the_manifest(unstarted_show, 
     show.console.voters = voters
     show.acknowledge_play_cue(cluster.surfaces, asset=media.ADDED_ASSET)
     show.console.voters = cluster.voters
-    wait_until(lambda: get_outdated_refusal() == "manifest_missing", "refusal manifest_missing")
+    cluster.wait_for_status(
+        lambda status: status["media_version"] == version, "the activation", outdated_voter
+    )
+    assert get_outdated_refusal() == "manifest_missing"
     show.workload.wait_for_acknowledgements(100)
     shutil.copytree(cluster.directory / "versions", directories[outdated_voter] / "versions")
     show.check_promises()
