@@ -1,22 +1,37 @@
 #include "voter/level_coalescer.h"
 
+#include "clock/clock_bound.h"
+
 namespace cuelock {
 namespace {
 
 constexpr Duration kAdoptionDelay = 100ms;
 /// How often a move is checked while it waits for the decision of a later level.
 constexpr Duration kDecisionPollInterval = 1ms;
+/// Exceeds the error of a wall clock after a boot.
+constexpr Duration kWallClockAllowance = 2s;
+/// A minute before an era becomes 0.6 ms, and inputs that are 0.1 ms apart keep their order.
+constexpr std::int64_t kOutageCompressionFactor = 100'000;
 
 }  // namespace
 
 void LevelCoalescer::set_level(const Action& action, LocalTime arrival, std::string group) {
-  std::erase_if(untimed_, [&](const auto& older) {
-    const auto& [older_action, older_arrival, older_group] = older;
-    return older_action.layer == action.layer && older_group == group &&
-           (older_action.surfaces - action.surfaces).empty();
+  std::erase_if(untimed_, [&](const UntimedMove& older) {
+    return older.action.layer == action.layer && older.group == group &&
+           (older.action.surfaces - action.surfaces).empty();
   });
-  untimed_.emplace_back(action, arrival, std::move(group));
+  const auto time =
+      extrapolate_era(clock_.get_bound(), context_.wall_time - (context_.now - arrival));
+  untimed_.push_back(
+      {action, arrival, std::move(group), time ? *time + kWallClockAllowance : ShowTime::max()});
   assign_move_times();
+}
+
+ShowTime LevelCoalescer::clamp_to_era(ShowTime time) const {
+  // An era can start at the last tick of its predecessor. The show time then stood still during the
+  // outage, and an input from the outage must not count as older than those before it.
+  const auto limit = clock_.get_bound().era + context_.rig.frame_rate.get_period();
+  return time < limit ? limit - ((limit - time) / kOutageCompressionFactor) : time;
 }
 
 ShowTime LevelCoalescer::convert_arrival(LocalTime arrival, ShowTime min_time) const {
@@ -28,16 +43,33 @@ ShowTime LevelCoalescer::convert_arrival(LocalTime arrival, ShowTime min_time) c
 
 ShowTime LevelCoalescer::assign_request_time(LocalTime arrival) {
   if (clock_.get_estimate() == nullptr) return {};
-  last_request_ = {arrival, convert_arrival(arrival, last_move_.get_lower_limit(arrival))};
+  const auto time = clamp_to_era(clock_.get_estimate()->to_show_time(arrival));
+  last_request_ = {arrival,
+                   convert_arrival(arrival, std::max(time, last_move_.get_lower_limit(arrival)))};
   return last_request_.time;
+}
+
+ShowTime LevelCoalescer::find_preceding_time(const UntimedMove& move) const {
+  auto time = own_moves_.get_last_time(move.action);
+  for (const auto& other : pending_) {
+    if (other.receipt_time <= move.arrival && other.action.layer == move.action.layer &&
+        !(other.action.surfaces & move.action.surfaces).empty())
+      time = std::max(time, other.time);
+  }
+  return time;
 }
 
 void LevelCoalescer::assign_move_times() {
   if (clock_.get_estimate() == nullptr) return;
-  for (const auto& [action, arrival, group] : untimed_) {
-    const auto previous_time =
-        std::max(own_moves_.get_last_time(action), last_request_.get_lower_limit(arrival));
-    const auto time = convert_arrival(arrival, previous_time + 1ns);
+  limit_move_times();
+  for (const auto& move : untimed_) {
+    const auto& [action, arrival, group, max_time] = move;
+    auto min_time =
+        std::max(find_preceding_time(move), last_request_.get_lower_limit(arrival)) + 1ns;
+    // A voter that was cut off may have had the move long before the outage.
+    if (max_time >= clock_.get_bound().era)
+      min_time = std::max(min_time, clamp_to_era(clock_.get_estimate()->to_show_time(arrival)));
+    const auto time = convert_arrival(arrival, min_time);
     last_move_ = {arrival,
                   convert_arrival(arrival, std::max(time, last_move_.get_lower_limit(arrival)))};
     own_moves_.set_level(action, time);
@@ -58,8 +90,9 @@ void LevelCoalescer::limit_move_times() {
   if (estimate == nullptr) return;
   // A time from before a backward step of the clock would supersede later moves.
   for (auto& move : pending_) {
-    const ShowTime max_time =
-        estimate->to_show_time(move.receipt_time) + context_.rig.frame_rate.get_period();
+    const auto max_time = clamp_to_era(estimate->to_show_time(move.receipt_time) +
+                                       context_.rig.frame_rate.get_period());
+    has_time_change_ = has_time_change_ || max_time < move.time;
     move.time = std::min(move.time, max_time);
   }
   if (!std::ranges::is_sorted(pending_, {}, &Move::time))

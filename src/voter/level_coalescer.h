@@ -28,6 +28,8 @@ class LevelCoalescer {
   /// The next cue, if one is due.
   [[nodiscard]] std::optional<Request> take_request();
   void finish_request(bool succeeded);
+  /// Whether a step of the clock has changed the time of a pending move since the last call.
+  [[nodiscard]] bool take_time_change() { return std::exchange(has_time_change_, false); }
 
  private:
   struct Move {
@@ -38,6 +40,14 @@ class LevelCoalescer {
     std::string group;
     bool sent = false;
     LocalTime receipt_time = kDistantPast;
+  };
+
+  struct UntimedMove {
+    Action action;
+    LocalTime arrival;
+    std::string group;
+    /// An upper limit for the show time at `arrival`, in the last era that the voter knew then.
+    ShowTime max_time;
   };
 
   struct InputTime {
@@ -51,7 +61,11 @@ class LevelCoalescer {
   };
 
   void assign_move_times();
+  /// Maps a `time` before the present era, keeping the order, to the end of the era's first frame.
+  [[nodiscard]] ShowTime clamp_to_era(ShowTime time) const;
   [[nodiscard]] ShowTime convert_arrival(LocalTime arrival, ShowTime min_time) const;
+  /// The latest time of the moves of the same fader that this voter had when `move` arrived.
+  [[nodiscard]] ShowTime find_preceding_time(const UntimedMove& move) const;
   /// Limits the time of each pending move to one frame after its `receipt_time`.
   void limit_move_times();
   void add_move(Move move);
@@ -62,14 +76,15 @@ class LevelCoalescer {
   NodeContext& context_;
   const ClockFollower& clock_;
   const Ledger& ledger_;
-  /// The moves that wait for the show time, with their arrivals.
-  std::vector<std::tuple<Action, LocalTime, std::string>> untimed_;
+  /// The moves that wait for the show time.
+  std::vector<UntimedMove> untimed_;
   LevelTable own_moves_;
   InputTime last_move_;
   InputTime last_request_;
   /// In the order of their times. No two without a group set the same layer of a surface.
   std::vector<Move> pending_;
   bool in_flight_ = false;
+  bool has_time_change_ = false;
   std::int64_t request_count_ = 0;
   LocalTime next_request_time_ = kDistantPast;
 };

@@ -39,6 +39,8 @@ void LevelReplicator::receive_reply(NodeId voter, const LevelCopyReply& reply) {
 
 void LevelReplicator::poll() {
   auto& stored = store_.get_hard_state().fader_moves;
+  // With its old time, a stored move would replace a later one after the next restart.
+  if (levels_.take_time_change() && !stored.actions.empty()) stored = levels_.list_pending_moves();
   if (attempts_.empty()) {
     if (!stored.actions.empty() && context_.check_interval(next_cleanup_time_, kCleanupInterval) &&
         levels_.list_pending_moves().actions.empty())

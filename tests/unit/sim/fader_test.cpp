@@ -109,6 +109,77 @@ TEST_F(FaderTest, MoveThatIsPendingAtAStallReplacesNoLaterLevel) {
   expect_final_level(3);
 }
 
+/// Every process restarts, so a new era starts at the last tick before the outage.
+class FaderRestartTest : public FaderTest {
+ protected:
+  void restart_voters_only() {
+    kill_nodes(nodes_);
+    start_nodes(voters_);
+    advance_time(10ms);
+  }
+  void end_outage() {
+    advance_time(500ms);
+    start_nodes(nodes_);
+  }
+};
+
+TEST_F(FaderRestartTest, MoveDuringTheOutageReplacesAnEarlierLevel) {
+  move_fader(follower_, 1);
+  advance_time(5ms);
+  restart_voters_only();
+  cluster_->submit_level(follower_, make_level(2));
+  end_outage();
+  expect_final_level(2);
+}
+
+TEST_F(FaderRestartTest, MovesDuringTheOutageKeepTheirOrderBetweenVoters) {
+  restart_voters_only();
+  for (const auto voter : voters_) {
+    cluster_->submit_level(voter, make_level(1 + voter.value));
+    advance_time(1ms);
+  }
+  end_outage();
+  expect_final_level(std::ssize(voters_));
+}
+
+TEST_F(FaderRestartTest, StoredMoveReplacesAnEarlierLevel) {
+  move_fader(follower_, 1);
+  advance_time(50ms);
+  isolate_nodes({follower_}, 100ms);
+  move_fader(follower_, 2);
+  restart_voters_only();
+  end_outage();
+  expect_final_level(2);
+}
+
+TEST_F(FaderRestartTest, StoredMoveDoesNotReturnAfterASecondRestart) {
+  kill_nodes({sink_});
+  isolate_nodes({follower_}, 300ms);
+  advance_time(200ms);
+  move_fader(follower_, 1);
+  restart_voters_only();
+  cluster_->submit_level(follower_, make_level(2));
+  start_nodes(nodes_);
+  advance_time(700ms);
+  ASSERT_EQ(compute_playback().opacities[0], 2);
+  kill_nodes({follower_});
+  start_nodes({follower_});
+  expect_final_level(2);
+}
+
+TEST_F(FaderRestartTest, MoveFromLongBeforeTheOutageReplacesNoLaterLevel) {
+  kill_nodes({follower_});
+  isolate_nodes({follower_}, 5s);
+  start_nodes({follower_});
+  cluster_->submit_level(follower_, make_level(1));
+  advance_time(3s);
+  EXPECT_THAT(send_action(make_level(2)), is_acknowledged());
+  kill_nodes(exclude_nodes(nodes_, {follower_}));
+  end_outage();
+  advance_time(2s);
+  expect_final_level(2);
+}
+
 TEST_F(FaderTest, PerformanceStartsWithFullLevelsAnArmedChaseAndNoPause) {
   using enum TransportVerb;
   for (const auto verb : {kPanic, kSetPlayhead, kGo, kPause, kGo}) send_transport(verb);
