@@ -1,6 +1,9 @@
 #include "cuelist/resolver.h"
 
+#include <ranges>
+
 #include "cuelist/list_schedule.h"
+#include "timeline/layer.h"
 
 namespace cuelock {
 namespace {
@@ -21,6 +24,21 @@ Step make_stop_step(const ShowCue& cue) {
       step.actions.push_back({ActionType::kStop, action.surfaces, action.layer});
   }
   return step;
+}
+
+/// A `play` of a missing asset whose clip would be on a layer after a Go to the cue at `index`.
+const Action* find_missing_play(const CueList& list, std::size_t index, const MediaSwitch& media) {
+  const auto cue_count = index + (list.cues[index].pre_wait_frames == 0 ? 1 : 0);
+  LayerSurfaces replaced;
+  for (const auto& cue : std::span(list.cues).first(cue_count) | std::views::reverse) {
+    for (const auto& action : std::views::reverse(cue.actions)) {
+      if (action.type > ActionType::kStop) continue;
+      auto& surfaces = replaced.at(action.layer);
+      if (is_missing_play(action, media) && !(action.surfaces - surfaces).empty()) return &action;
+      surfaces = surfaces | action.surfaces;
+    }
+  }
+  return nullptr;
 }
 
 /// The playhead of `list` after the operations that are resolved so far.
@@ -62,6 +80,10 @@ RefusalReason resolve_list_operation(Resolution& resolution, const ShowInputs& i
   if (fires_cue(verb) && (verb != kBack || current > 0)) {
     auto chain = make_chain(list, index, inputs.media);
     resolved.steps = std::move(chain.steps);
+    // With this step, the command is refused like a GO of the cue that has the `play`.
+    if (const auto* play =
+            verb == kGoto || verb == kBack ? find_missing_play(list, index, inputs.media) : nullptr)
+      resolved.steps.push_back({.actions = {*play}});
     resolved.is_manual = !list.cues[find_chain_start(list, index)].timecode_frame;
     resolution.duration_frames = std::max(resolution.duration_frames, chain.duration_frames);
     index = find_chain_end(list, index);

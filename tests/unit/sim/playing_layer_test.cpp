@@ -1,7 +1,5 @@
 // Activations of a version that lacks the asset of a layer.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/show_scenario.h"
 
 namespace cuelock::sim {
@@ -51,18 +49,33 @@ TEST_F(PlayingLayerTest, ForcedActivationEmptiesTheLayer) {
   EXPECT_EQ(compute_playback().positions[0], kEmpty);
 }
 
-using KnownBugGotoTest = PlayingLayerTest;
+/// Cue 2 plays a missing asset on layer 0 of surface 0, and cue 5 replaces that clip.
+class GotoMissingAssetTest : public PlayingLayerTest {
+ protected:
+  void SetUp() override {
+    PlayingLayerTest::SetUp();
+    auto list = make_list(6);
+    list.cues[1].actions[0] = {.surfaces = {kSurface0}, .asset = kShortAsset};
+    list.cues[4].actions[0] = {.surfaces = {kSurface0}, .asset = kLongAsset};
+    load_list(list);
+    ASSERT_THAT(send_request(make_switch()), is_acknowledged());
+  }
+};
 
-TEST_F(KnownBugGotoTest, RefusesAStateThatNeedsAMissingAsset) {
-  auto list = make_list(3);
-  list.cues[1].actions[0] = {.surfaces = {kSurface0}, .asset = kShortAsset};
-  load_list(list);
-  ASSERT_THAT(send_request(make_switch()), is_acknowledged());
-  EXPECT_THAT(send_transport(TransportVerb::kGoto, "2"), is_refused(RefusalReason::kUnknownAsset));
-  const auto reply = send_transport(TransportVerb::kGoto, "3");
-  constexpr auto kJournalFile = "journal/bugs/goto-skips-missing-asset.md";
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(reply, is_refused(RefusalReason::kUnknownAsset)) << kJournalFile, kJournalFile);
+TEST_F(GotoMissingAssetTest, RefusesAStateThatNeedsTheAsset) {
+  for (const auto* number : {"2", "3", "4"}) {
+    EXPECT_THAT(send_transport(TransportVerb::kGoto, number),
+                is_refused(RefusalReason::kUnknownAsset));
+  }
+  EXPECT_TRUE(get_show_status().refused_go);
+  EXPECT_EQ(get_playhead(), 0);
+  EXPECT_THAT(send_transport(TransportVerb::kGo, "4"), is_acknowledged());
+  EXPECT_THAT(send_transport(TransportVerb::kBack), is_refused(RefusalReason::kUnknownAsset));
+}
+
+TEST_F(GotoMissingAssetTest, AcceptsAStateWithoutTheAsset) {
+  for (const auto* number : {"1", "5", "6"})
+    EXPECT_THAT(send_transport(TransportVerb::kGoto, number), is_acknowledged());
 }
 
 }  // namespace
