@@ -104,6 +104,17 @@ void TimecodeTracker::receive_report(NodeId voter, const TimecodeReport& report)
     reader.confirmation_time = context_.now;
 }
 
+void TimecodeTracker::observe_era(ShowTime era) {
+  if (std::exchange(era_, era) == era || sources_.empty()) return;
+  start_time_ = context_.now;
+  for (auto& [source, readers] : sources_) {
+    std::erase_if(readers, [](const auto& entry) {
+      return entry.second.filter.get_estimate().state != TimecodeState::kStopped;
+    });
+  }
+  std::erase_if(sources_, [](const auto& entry) { return entry.second.empty(); });
+}
+
 const TimecodeTracker::ReadersByRank::value_type& TimecodeTracker::select_reader(
     const ReadersByRank& readers) const {
   // Of equal elements the first, with the lowest rank, is the maximum.

@@ -66,6 +66,8 @@ class TimecodeTracker {
   explicit TimecodeTracker(const NodeContext& context) : context_(context) {}
 
   void receive_report(NodeId voter, const TimecodeReport& report);
+  /// If `era` is new, discards the rolling readings, because another clock has dated them.
+  void observe_era(ShowTime era);
   /// A stopped position is reported as kLost unless it is recent: this voter may have
   /// missed a later one. If no source has exactly this name, letter case is ignored.
   [[nodiscard]] TimecodeEstimate get_estimate(const std::string& source) const;
@@ -90,6 +92,7 @@ class TimecodeTracker {
 
   const NodeContext& context_;
   LocalTime start_time_ = context_.now;
+  ShowTime era_;
   std::map<std::string, ReadersByRank> sources_;
 };
 
