@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "sim/chain_checker.h"
 #include "sim/timecode_source.h"
 #include "sim/timing_checker.h"
 #include "verify/reference/reference_timeline.h"
@@ -51,44 +52,6 @@ class RepetitionChecker {
  private:
   Anchor anchor_;
   std::set<std::pair<std::string, std::int64_t>> steps_;
-};
-
-/// Requires that a chain which timecode has started runs to its end, whatever is loaded meanwhile.
-class ChainChecker {
- public:
-  void observe_operation(const ResolvedOperation& operation) {
-    using enum TransportVerb;
-    const auto& anchor = operation.anchor;
-    if (operation.verb == kPause || operation.verb == kPanic || operation.verb == kDisarmChase)
-      awaited_steps_.clear();
-    if (operation.verb == kStopCue ||
-        (anchor && (anchor->type != AnchorType::kUpdate || !anchor->has_whole_chains)))
-      awaited_steps_.erase(operation.list);
-    if (!anchor) return;
-    std::map<std::pair<std::string, std::int64_t>, const Step*> last_steps;
-    for (const Step& step : operation.steps) {
-      const auto& [number, offset] = step.trigger.value();
-      if (anchor->type == AnchorType::kUpdate && offset < anchor->first_offset) continue;
-      if (const auto* last = std::exchange(last_steps[{number, offset}], &step))
-        successors_[last] = &step;
-    }
-  }
-
-  void observe_step(const std::string& list, const Step& step) {
-    auto& awaited = awaited_steps_[list];
-    // Of two steps with one offset, either may run first.
-    if (const auto next = successors_.find(&step);
-        next != successors_.end() && next->second->offset_frames > step.offset_frames)
-      awaited.emplace(next->second->offset_frames, next->second->cue_number);
-    awaited.erase({step.offset_frames, step.cue_number});
-    if (!awaited.empty() && awaited.begin()->first < step.offset_frames)
-      throw Violation("a running chain of list {} lost cue {}", list, awaited.begin()->second);
-  }
-
- private:
-  std::map<const Step*, const Step*> successors_;
-  /// By list: offsets and cue numbers.
-  std::map<std::string, std::set<std::pair<std::int64_t, std::string>>> awaited_steps_;
 };
 
 /// Whether exactly one of the two rates drops a label within a second of `position`.
@@ -388,7 +351,13 @@ void TimecodeChecker::check_frame(const CueList& list, const ShowCue& cue, const
         sample.start +
         wrap_difference(offset_time - sample.timecode.get_elapsed_time(), sample.timecode.rate);
     const auto error = rate.get_frame_start(frame) - due_time;
-    if (follows_skip && error <= -100ms && error > -kDocumentedEraLead - max_error) {
+    // A skip after the run moves the frame of the trigger, but does not make the run earlier.
+    auto lead = -error;
+    for (const ClockSkip& skip : skips_) {
+      if (frame <= skip.previous_tick && skip.next_tick <= rate.get_frame_at(sample.start))
+        lead -= skip.excess;
+    }
+    if (follows_skip && lead >= 100ms && lead < kDocumentedEraLead + max_error) {
       ran_ahead = true;
       continue;
     }

@@ -496,6 +496,20 @@ TEST_F(ChaseInterruptionTest, LaterPowerLossesAndALoadRepeatNoCueThatRanEarly) {
   EXPECT_EQ(numbers.size(), kDenseCueCount);
 }
 
+TEST_F(ChaseInterruptionTest, SecondClockSkipDoesNotAddToTheLeadOfACueThatHasRun) {
+  load_dense_song();
+  roll_from(0, 1500ms);
+  for (const auto node : nodes_) cluster_->get_host(node).step_wall_clock(1400ms);
+  for (const auto duration : {500ms, 8000ms}) {
+    cut_power(nodes_);
+    start_nodes(nodes_);
+    advance_time(duration);
+  }
+  const auto numbers = compute_playback().cue_numbers;
+  EXPECT_EQ(std::set(numbers.begin(), numbers.end()).size(), kDenseCueCount);
+  EXPECT_EQ(numbers.size(), kDenseCueCount);
+}
+
 /// Sends the leader the reports of readers that TimecodeSource cannot imitate.
 class TimecodeReaderTest : public ChaseInterruptionTest {
  protected:
