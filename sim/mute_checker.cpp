@@ -17,13 +17,24 @@ void MuteChecker::observe_sink_start(bool /*has_marker*/) {
   sink_restart_time_ = cluster_.get_time();
 }
 
-void MuteChecker::observe_event(NodeId /*node*/, std::string_view name) {
+void MuteChecker::observe_event(NodeId node, std::string_view name) {
+  // This mute does not wait for the timeout. It is dated within the stall, so that any restore from
+  // now on replaces it.
+  if (name == "stale_panic_order_unknown" && has_stalled_panic(node))
+    writes_.push_back({true, cluster_.get_time()});
   if (name == "clock_behind_log") writes_.push_back({true, cluster_.get_time()});
   // No node that the sink reached has kept running.
   if (name == "clock_era_started" && sink_restart_time_ &&
       *sink_restart_time_ >= replacement_time_) {
     writes_.push_back({true, *sink_restart_time_});
   }
+}
+
+bool MuteChecker::has_stalled_panic(NodeId voter) const {
+  return std::ranges::any_of(panics_, [&](const Attempt* panic) {
+    return panic->voter == voter && !panic->reply &&
+           panic->sent_at <= cluster_.get_host(voter).get_process_fault_end();
+  });
 }
 
 void MuteChecker::observe_message(NodeId sender, NodeId /*destination*/, const Message& message,
@@ -41,7 +52,9 @@ void MuteChecker::observe_message(NodeId sender, NodeId /*destination*/, const M
 }
 
 void MuteChecker::observe_request(const Attempt& attempt) {
-  if (has_verb(attempt.request, is_panic)) writes_.push_back({true, kNever, &attempt});
+  if (!has_verb(attempt.request, is_panic)) return;
+  panics_.push_back(&attempt);
+  writes_.push_back({true, kNever, &attempt});
 }
 
 void MuteChecker::observe_reply(const Attempt& attempt) {

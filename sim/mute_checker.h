@@ -36,10 +36,12 @@ class MuteChecker final : public Observer {
     GlobalTime unreachable_time;
   };
 
+  [[nodiscard]] bool has_stalled_panic(NodeId voter) const;
   void replace_writes_before(GlobalTime time);
   void check_forwarded_writes();
 
   Cluster& cluster_;
+  std::vector<const Attempt*> panics_;
   std::vector<ForwardedWrite> forwarded_writes_;
   /// The era of each voter's last command, and of the current sink.
   std::map<NodeId, ShowTime> eras_;

@@ -13,8 +13,8 @@ After 500 ms of hearing the sink, it judges by the log that it has. Other comman
 
 **Failed attempt.** Moving the mute to the end of the queue with its old sequence number, which the sink then ignored.
 
-**Cost.** A voter whose log lags that long can mute a show that has resumed. One that has stalled and cannot receive
-does not mute if any command has run since it last heard the leader.
+**Cost.** A voter whose log lags that long can mute a show that has resumed. One that had stalled and could not receive
+[did not mute](stalled-panic-without-input-link.md) if any command had run since it last heard the leader.
 
 **Tests.** `CutOffVoterTest.StalledPanicMutesAlthoughTheLogCannotCatchUp`,
 `StalledPanicMutesThroughAVoterThatCannotReceive`, `MuteDoesNotWaitBehindTheLateMuteOfAPanic`,

@@ -1,15 +1,21 @@
-# Open: a voter that has stalled and cannot receive may not mute for a panic
+# A voter that had stalled and could not receive did not mute for a panic
 
 **Found by.** The model that fixed [the other dropped mutes](late-mute-dropped.md).
 
 **Symptom.** A voter receives nothing from the cluster, and a command runs through another one. A panic then waits in
-that voter through a stall of over 100 ms. It is refused as `no_quorum`, and the outputs stay on. By reading, release
+that voter through a stall of over 100 ms. It was refused as `no_quorum`, and the outputs stayed on. By reading, release
 91e9335 muted after a stall of under 450 ms.
 
-**Cause.** The voter cannot tell whether the entries that it lacks came before or after the panic.
+**Cause.** The voter cannot tell whether the entries that it lacks came before or after the panic, so the sink ignored
+its mute if there were any.
 
-**Why it is open.** Muting regardless is the older bug, in which [a cut-off voter blacked a resumed
-show](late-panic-mute.md); that needs only one fault. The sink would have to judge the panic, and does not track when
-playback started.
+**Fix.** The mute carries the frame of the panic, and the sink's `PanicFilter` applies the voter's rule to the released
+requests: it ignores the mute only if a panic has run, or playback has started, since then.
 
-**Expected failure.** `KnownBugVoterTest.StalledPanicMutesABusyRigThroughAVoterThatCannotReceive`
+**Rejected.** Muting regardless is the older bug, in which [a cut-off voter blacked a resumed show](late-panic-mute.md).
+
+**Cost.** One field in `SinkCommand`. A sink that started after the panic may have the later requests only in a
+snapshot, so it still ignores the mute if the voter lacks an entry.
+
+**Tests.** `CutOffVoterTest.StalledPanicMutesABusyRigThroughAVoterThatCannotReceive` and, as controls,
+`SinkWithholdsTheLateMuteOfASupersededPanic` and `RestartedSinkWithholdsTheLateMuteOfASupersededPanic`

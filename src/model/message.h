@@ -241,8 +241,10 @@ struct SinkCommand {
   NodeId player;
   std::vector<RegisterWrite> writes;
   std::int64_t sequence = 0;
-  /// If set, a sink that has released a later entry ignores the command.
+  /// Set for the late mute of a panic that arrived in `panic_frame`. A sink that has released a
+  /// later entry ignores the command, unless it knows that nothing has superseded the panic.
   std::optional<LogIndex> max_release_index;
+  ShowFrame panic_frame;
 };
 
 [[nodiscard]] inline Reply make_command_reply(RefusalReason refusal) {

@@ -176,6 +176,16 @@ bool has_verb(const Request& request, bool (*predicate)(TransportVerb)) {
          std::ranges::any_of(command->operations, predicate, &TransportOperation::verb);
 }
 
+bool starts_playback(const Request& request) {
+  if (request.at_frame || request.delay_frames) return false;
+  if (const auto* cue = std::get_if<Cue>(&request.command))
+    return std::ranges::count(cue->actions, ActionType::kPlay, &Action::type) > 0;
+  return has_verb(request, [](TransportVerb verb) {
+    return fires_cue(verb) || verb == TransportVerb::kArmChase ||
+           verb == TransportVerb::kStartPerformance;
+  });
+}
+
 SurfaceSet get_addressed_surfaces(const Request& request) {
   if (const auto* media = std::get_if<MediaSwitch>(&request.command)) return media->surfaces;
   SurfaceSet surfaces;

@@ -123,6 +123,9 @@ struct Request {
 /// Whether `request` is a TransportCommand with a verb that satisfies `predicate`.
 [[nodiscard]] bool has_verb(const Request& request, bool (*predicate)(TransportVerb));
 
+/// Whether `request` is immediate and resumes a show that a panic has stopped.
+[[nodiscard]] bool starts_playback(const Request& request);
+
 /// The surfaces of a cue's actions or a media switch; empty for other commands.
 [[nodiscard]] SurfaceSet get_addressed_surfaces(const Request& request);
 

@@ -46,16 +46,6 @@ void replay_resolution(TransportState& transport, const StampedRequest& stamped,
   }
 }
 
-bool starts_playback(const Request& request) {
-  if (request.at_frame || request.delay_frames) return false;
-  if (const auto* cue = std::get_if<Cue>(&request.command))
-    return std::ranges::count(cue->actions, ActionType::kPlay, &Action::type) > 0;
-  return has_verb(request, [](TransportVerb verb) {
-    return fires_cue(verb) || verb == TransportVerb::kArmChase ||
-           verb == TransportVerb::kStartPerformance;
-  });
-}
-
 }  // namespace
 
 LedgerState::LedgerState(const Rig& rig)

@@ -21,9 +21,7 @@ RefusalReason OutputControl::submit_command(SinkVerb verb, NodeId player, Arriva
 
 SinkCommandReply OutputControl::receive_command(Incarnation sender, const SinkCommand& command) {
   auto& reply = last_replies_[sender];
-  const auto release_index = store_.get_release().index;
-  if (command.sequence > reply.sequence &&
-      release_index <= command.max_release_index.value_or(release_index))
+  if (command.sequence > reply.sequence)
     reply = {sender, command.sequence, execute_command(command)};
   return reply;
 }
@@ -72,7 +70,11 @@ void OutputControl::observe_clock_start() {
   // A later process repeats this write without the restore, which must therefore be above it.
   const auto version =
       RegisterVersion{bound.sink_generation, bound.era}.add_duration(is_restored ? 1ns : 0ns);
-  merge_writes(std::array{RegisterWrite{context_.id, version, value, context_.id}});
+  // The registers can outlive a later era that no clock has kept. The commands since then have
+  // versions of that era, and a new host must not undo them by repeating the write.
+  const bool is_new_era = get_current_version().time == bound.era;
+  if (is_new_era || store_.get_registers().get_write(context_.id).version.era <= bound.era)
+    merge_writes(std::array{RegisterWrite{context_.id, version, value, context_.id}});
   for (const auto& [verb, player, arrival] : std::exchange(undated_commands_, {}))
     merge_writes(writer_.make_writes(verb, player, arrival, get_current_version()));
 }

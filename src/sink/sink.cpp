@@ -32,7 +32,10 @@ Sink::Sink(NodeContext& context, Disk& disk, TickRecorder& recorder)
       feed_(context, store_.get_stored_log()),
       log_(feed_.get_log()),
       timeline_(context, log_, feed_.get_snapshots(),
-                [this](const TimedRequest& request) { confirmations_.add_request(request); }),
+                [this](const TimedRequest& request) {
+                  confirmations_.add_request(request);
+                  panics_.add_request(request);
+                }),
       switcher_(context, store_.get_registers()),
       players_(context),
       media_table_(context),
@@ -111,6 +114,11 @@ void Sink::handle_clock_reply(const Origin& origin, const ClockReply& reply) {
 }
 
 void Sink::handle_command(const Origin& origin, const SinkCommand& command) {
+  const bool is_withheld = command.max_release_index &&
+                           store_.get_release().index > *command.max_release_index &&
+                           (!clock_.is_running() || !has_current_release() ||
+                            panics_.may_be_superseded(command.panic_frame, open_tick_));
+  if (is_withheld) return;
   const auto reply = control_.receive_command(origin.incarnation, command);
   if (is_storing_command()) return;
   // It precedes the answer, so that the operator's next status query shows the effect.
@@ -170,6 +178,7 @@ void Sink::start_ticks() {
   // A fence rises by at most 2 per tick, so no earlier incarnation has leased a higher epoch.
   switcher_.reset_fences(Epoch(clock_.is_first_start() ? 0 : 2 * open_tick_.value));
   control_.observe_clock_start();
+  panics_.observe_clock_start(open_tick_);
   misses_.observe_clock_start(clock_.get_previous_presented_time());
 }
 

@@ -11,6 +11,7 @@
 #include "sink/miss_tracker.h"
 #include "sink/output_control.h"
 #include "sink/output_stage.h"
+#include "sink/panic_filter.h"
 #include "sink/player_table.h"
 #include "sink/sink_store.h"
 #include "sink/switcher.h"
@@ -79,6 +80,7 @@ class Sink final : public Node {
   FeedFollower feed_;
   const Log& log_;
   ConfirmationTracker confirmations_;
+  PanicFilter panics_;
   Timeline timeline_;
   Switcher switcher_;
   OutputControl control_{context_, store_, clock_, switcher_};

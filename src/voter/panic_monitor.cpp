@@ -89,7 +89,10 @@ void PanicMonitor::handle_stale_panic(HeldRequest held, LogIndex release_index) 
     return;
   }
   context_.record_event("stale_panic_executed");
-  if (is_order_unknown) commander_.submit_panic_mute(MuteState::kOrderUnknown, held.arrival, {});
+  if (is_order_unknown) {
+    context_.record_event("stale_panic_order_unknown");
+    commander_.submit_panic_mute(MuteState::kOrderUnknown, held.arrival, {});
+  }
   unanswered_panics_.insert(held.attempt);
   gateway_.submit_request(held.attempt, std::move(held.request),
                           release_deadline_ - kCatchUpTimeout, clock_.get_frame_at(context_.now));

@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kRetransmitInterval = 3ms;
 /// After this delay of a panic's mute, an operator may have resumed the show.
 constexpr Duration kMaxPanicMuteDelay = 100ms;
+constexpr Duration kReplicationInterval = 50ms;
 constexpr Duration kMinStalledAge = 80ms;
 constexpr Duration kMaxCoarseRoundTrip = 100ms;
 /// A voter without the show time probes the sink every 60 ms.
@@ -105,6 +106,14 @@ void SinkCommander::send_registers() {
   context_.send_message(context_.rig.get_sink(), RegisterUpdate{registers_.list_writes()});
 }
 
+void SinkCommander::replicate_registers() {
+  if (!registers_.table || !context_.check_interval(next_replication_time_, kReplicationInterval))
+    return;
+  auto voters = context_.rig.list_nodes(Role::kVoter);
+  std::erase(voters, context_.id);
+  context_.multicast_message(voters, RegisterUpdate{registers_.list_writes()}, Delivery::kDeferred);
+}
+
 void SinkCommander::acknowledge_synced_commands() {
   std::erase_if(unsynced_commands_, [&](const QueuedCommand& queued) {
     const auto& write = queued.command.writes.front();
@@ -153,6 +162,8 @@ void SinkCommander::send_queued_commands(const LateMutePolicy& decide_late_mute,
   const auto decision = decide_command(first);
   if (decision == kWithdraw) return finish_command({});
   first.command.max_release_index = decision == kSend ? std::nullopt : std::optional(commit_index);
+  if (decision == kSendConditionally)
+    first.command.panic_frame = clock_.get_frame_at(first.panic_time.value()).value();
   if (decision != kWait) context_.send_message(context_.rig.get_sink(), first.command);
   if (queue_.size() == 1) return;
   // The versions keep the order, so no command needs to wait for a mute that may never be sent.

@@ -13,7 +13,7 @@ namespace cuelock {
 /// copy of the output registers. It needs no leader.
 class SinkCommander {
  public:
-  /// kSendConditionally: only if the sink has released nothing that this voter lacks.
+  /// kSendConditionally: the sink judges the released entries that this voter lacks.
   enum class MuteDecision : std::uint8_t { kSend, kSendConditionally, kWait, kWithdraw };
   /// Decides about a late mute for the panic that arrived at the given time.
   using LateMutePolicy = std::function<MuteDecision(LocalTime)>;
@@ -33,6 +33,8 @@ class SinkCommander {
   /// A reply that is too slow to set the clock can still date commands.
   void observe_clock_reply(const Origin& origin, const ClockReply& reply);
   void send_registers();
+  /// Call it while the sink, which otherwise passes each write on to every voter, is silent.
+  void replicate_registers();
   void poll(const LateMutePolicy& decide_late_mute, LogIndex commit_index);
 
   /// The version of a command that arrived at `time`. Unset without the show time.
@@ -86,6 +88,7 @@ class SinkCommander {
   std::optional<Arrival> undated_mute_;
   std::int64_t command_count_ = 0;
   LocalTime next_send_time_ = kDistantPast;
+  LocalTime next_replication_time_ = kDistantPast;
   std::int64_t sink_generation_ = 0;
 };
 

@@ -193,6 +193,7 @@ void Voter::process_requests() {
                                         raft_.get_commit_index());
       },
       raft_.get_commit_index());
+  if (context_.now - sink_status_arrival_ > kMaxReleaseAge) commander_.replicate_registers();
   level_replicator_.poll();
   if (sequencer_) {
     sequencer_->chase_timecode(timecode_);

@@ -60,7 +60,7 @@ CUELOCK_SCHEMA(SurfaceStatus, epoch, takeover_frame, on_air, standby, dark, cont
                blocks_cues, drained)
 CUELOCK_SCHEMA(SinkStatus, release, term, presenting, frame_log_failing, surfaces, sent_at, mute,
                release_margin, register_digest, misses, cue_log_failing)
-CUELOCK_SCHEMA(SinkCommand, verb, player, writes, sequence, max_release_index)
+CUELOCK_SCHEMA(SinkCommand, verb, player, writes, sequence, max_release_index, panic_frame)
 CUELOCK_SCHEMA(SinkCommandReply, sender, sequence, refusal)
 CUELOCK_SCHEMA(RegisterUpdate, writes)
 // The entries come first, so that retransmissions share a prefix; see FragmentAssembler.

@@ -36,6 +36,24 @@ class CutOffVoterTest : public ShowScenario {
     return request;
   }
 
+  /// The sink then acts as if it had withheld each late mute of the follower.
+  void drop_conditional_mutes() {
+    drop_messages({follower_}, {sink_}, [](const Message& message) {
+      const auto* command = std::get_if<SinkCommand>(&message);
+      return command != nullptr && command->max_release_index;
+    });
+  }
+
+  /// The follower receives nothing, lacks a released cue, and has a panic waiting in a stall.
+  void submit_stalled_panic() {
+    cluster_->get_network().add_fault(nodes_, {follower_}, kLinkDown, 4s);
+    ASSERT_THAT(send_request(make_cue()), is_acknowledged());
+    advance_time(50ms);
+    cluster_->get_host(follower_).pause_process(600ms);
+    cluster_->submit_request(follower_, make_transport(TransportVerb::kPanic));
+    advance_time(50ms);
+  }
+
   [[nodiscard]] bool has_go_alarm() const {
     return get_status(follower_).show.value().refused_go.has_value();
   }
@@ -105,6 +123,7 @@ TEST_F(CutOffVoterTest, StalledPanicMutesAlthoughTheLogCannotCatchUp) {
 }
 
 TEST_F(CutOffVoterTest, MuteDoesNotWaitBehindTheLateMuteOfAPanic) {
+  drop_conditional_mutes();
   cluster_->get_network().add_fault(nodes_, {follower_}, kLinkDown, 2s);
   ASSERT_THAT(send_transport(TransportVerb::kGo), is_acknowledged());
   cluster_->get_host(follower_).pause_process(300ms);
@@ -131,6 +150,7 @@ TEST_F(CutOffVoterTest, VoterWhoseClockRepliesAreTooSlowCanMute) {
 }
 
 TEST_F(CutOffVoterTest, LateMuteActsAfterAnotherCommandHasPassedIt) {
+  drop_conditional_mutes();
   cluster_->get_network().add_fault(nodes_, {follower_}, kLinkDown, 1200ms);
   ASSERT_THAT(send_transport(TransportVerb::kGo), is_acknowledged());
   advance_time(50ms);
@@ -149,6 +169,38 @@ TEST_F(CutOffVoterTest, StalledPanicMutesThroughAVoterThatCannotReceive) {
   send_refused(make_transport(TransportVerb::kPanic));
   advance_time(50ms);
   EXPECT_TRUE(muted_);
+}
+
+TEST_F(CutOffVoterTest, StalledPanicMutesABusyRigThroughAVoterThatCannotReceive) {
+  submit_stalled_panic();
+  EXPECT_THAT(send_action({.type = ActionType::kPause, .surfaces = {kSurface0}}),
+              is_acknowledged());
+  auto go = make_transport(TransportVerb::kGo);
+  go.delay_frames = 120;
+  EXPECT_THAT(send_request(go), is_acknowledged());
+  advance_time(700ms);
+  EXPECT_TRUE(muted_);
+}
+
+TEST_F(CutOffVoterTest, SinkWithholdsTheLateMuteOfASupersededPanic) {
+  auto scheduled_go = make_transport(TransportVerb::kGo);
+  scheduled_go.delay_frames = 10;
+  for (const auto& request : {make_transport(TransportVerb::kGo), scheduled_go, make_cue(),
+                              make_transport(TransportVerb::kPanic)}) {
+    submit_stalled_panic();
+    EXPECT_THAT(send_request(request), is_acknowledged());
+    advance_time(5s);
+    EXPECT_FALSE(muted_) << request.request_id;
+  }
+}
+
+TEST_F(CutOffVoterTest, RestartedSinkWithholdsTheLateMuteOfASupersededPanic) {
+  submit_stalled_panic();
+  EXPECT_THAT(send_transport(TransportVerb::kGo), is_acknowledged());
+  kill_nodes({sink_});
+  start_nodes({sink_});
+  advance_time(3s);
+  EXPECT_FALSE(muted_);
 }
 
 TEST_F(CutOffVoterTest, MutesDoNotWaitForTheReplyToAnEarlierCommand) {

@@ -1,0 +1,25 @@
+#include "sink/panic_filter.h"
+
+namespace cuelock {
+
+void PanicFilter::add_request(const TimedRequest& request) {
+  if (!request.stamped) return;
+  const auto& stamped = *request.stamped;
+  if (has_verb(stamped.request, is_panic)) {
+    first_frame_ = std::max(first_frame_, stamped.received_frame + 1);
+  } else if (starts_playback(stamped.request)) {
+    first_frame_ = std::max(first_frame_, stamped.received_frame);
+  } else if (has_verb(stamped.request, fires_cue)) {
+    if (go_assigned_frame_ <= stamped.received_frame)
+      first_frame_ = std::max(first_frame_, go_received_frame_);
+    go_received_frame_ = stamped.received_frame;
+    go_assigned_frame_ = request.key.frame;
+  }
+}
+
+bool PanicFilter::may_be_superseded(ShowFrame panic_frame, ShowFrame current_frame) const {
+  return panic_frame < first_frame_ ||
+         (panic_frame < go_received_frame_ && go_assigned_frame_ <= current_frame);
+}
+
+}  // namespace cuelock

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "timeline/request_queue.h"
+
+namespace cuelock {
+
+/// Judges the late mute of a panic for a voter that lacks the released log, by the rule of
+/// PanicMonitor::decide_late_mute.
+class PanicFilter {
+ public:
+  /// Requests that were received before `frame` may be in a snapshot, and are then never added.
+  void observe_clock_start(ShowFrame frame) { first_frame_ = std::max(first_frame_, frame); }
+  /// For each released request, in log order. Requests may be added again.
+  void add_request(const TimedRequest& request);
+  /// Whether another panic may have run, or playback started, since a panic of `panic_frame`.
+  [[nodiscard]] bool may_be_superseded(ShowFrame panic_frame, ShowFrame current_frame) const;
+
+ private:
+  /// A panic that arrived before this frame may be superseded.
+  ShowFrame first_frame_;
+  /// Of the last GO. A scheduled one counts once its frame has passed.
+  ShowFrame go_received_frame_;
+  ShowFrame go_assigned_frame_;
+};
+
+}  // namespace cuelock
