@@ -29,6 +29,7 @@ MEDIA_VERSIONS = {
 }
 UNKNOWN_ASSET = {"status": "refused", "reason": "unknown_asset", "final": True}
 NO_QUORUM = {"status": "refused", "reason": "no_quorum", "final": False}
+CANCELLED = {"reason": "cancelled_by_panic", "final": True, "log_index": 6, "received_frame": 10}
 TOO_LATE = {"status": "refused", "reason": "too_late", "final": True}
 ACKNOWLEDGEMENT = {
     "status": "acknowledged",
@@ -162,6 +163,7 @@ SAFETY_CORRUPTIONS = [
     ("final_replies_differ", lambda record: record.attempts[1].reply.update(received_frame=9)),
     ("outcome_unknown", lambda record: add_attempt(record, "open", {"status": "unconfirmed"})),
     ("undocumented_refusal", lambda record: record.attempts[2].reply.update(final=True)),
+    ("unjustified_panic_refusal", lambda record: record.attempts[2].reply.update(CANCELLED)),
     ("wrong_requested_frame", lambda record: edit_acknowledgements(record, requested_frame=12)),
     (
         "assigned_frame_out_of_range",

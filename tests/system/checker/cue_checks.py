@@ -4,6 +4,7 @@ from bisect import bisect_right
 from collections import Counter
 from itertools import pairwise
 
+from .panic_checks import check_panic_refusals
 from .playback import quantize_opacity
 from .record import Violation, get_operation
 from .request_scopes import RequestScopes, check_repeated_retries, check_stale_replies
@@ -256,6 +257,7 @@ CUE_CHECKS = (
     check_majority,
     check_exported_cues,
     check_replies,
+    check_panic_refusals,
     check_stale_replies,
     check_repeated_retries,
     check_reported_frames,

@@ -1,0 +1,110 @@
+"""Checks of the refusals that keep the order of a panic and of playback."""
+
+from typing import NamedTuple
+
+from .record import Violation
+
+MAX_PANIC_DELAY_NS = 100_000_000
+PLAYBACK_VERBS = ("go", "start", "goto", "back", "arm_chase", "start_performance")
+
+
+class LoggedRequest(NamedTuple):
+    request: dict
+    log_index: int
+    # An upper bound for a request without a reply.
+    received_frame: int
+    has_run: bool
+    attempts: list
+
+
+def is_immediate(request):
+    return not request.keys() & {"at_frame", "delay_frames"}
+
+
+def has_verb(request, verbs):
+    return any(operation.get("verb") in verbs for operation in request.get("operations", []))
+
+
+def has_play(actions):
+    return any(action["type"] == "play" for action in actions)
+
+
+def starts_playback(request):
+    return is_immediate(request) and (
+        has_verb(request, PLAYBACK_VERBS) or has_play(request.get("actions", []))
+    )
+
+
+def is_ended_by_panic(request):
+    parts = [request, *request.get("operations", [])]
+    actions = [action for part in parts for action in part.get("actions", [])]
+    return not has_verb(request, ["panic"]) and (
+        has_verb(request, PLAYBACK_VERBS)
+        or has_play(actions)
+        or (bool(actions) and not is_immediate(request))
+    )
+
+
+def list_logged_requests(record):
+    groups = record.group_attempts()
+    logged = {
+        attempt.reply["log_index"]: LoggedRequest(
+            attempt.request,
+            attempt.reply["log_index"],
+            attempt.reply["received_frame"],
+            attempt.is_released,
+            groups[attempt.request_id],
+        )
+        for attempt in record.attempts
+        # A request that was refused as `too_late` may have been stamped first.
+        if attempt.is_released or (attempt.is_final and attempt.reply["reason"] == "too_late")
+        if "received_frame" in attempt.reply
+    }
+    for cue in record.cues:
+        if cue["request_id"] not in groups:
+            received_frame = cue["assigned_frame"] - record.lead_frames
+            logged[cue["log_index"]] = LoggedRequest(
+                cue, cue["log_index"], received_frame, True, []
+            )
+    return list(logged.values())
+
+
+def precedes_on_one_voter(first_attempts, second_attempts):
+    voters = {attempt.voter for attempt in first_attempts + second_attempts}
+    return (
+        bool(first_attempts)
+        and len(voters) == 1
+        and first_attempts[-1].sent_at_ns < second_attempts[0].sent_at_ns
+    )
+
+
+def check_panic_refusals(record, _ticks):
+    """Each needs a request that arrived over a frame later, but is earlier in the log."""
+    logged, groups = list_logged_requests(record), record.group_attempts()
+    for attempt in record.attempts:
+        reason = attempt.reply["reason"] if attempt.status == "refused" else None
+        if reason not in ("cancelled_by_panic", "panic_superseded"):
+            continue
+        attempts = groups[attempt.request_id]
+        later_requests = [
+            other
+            for other in logged
+            if other.log_index < attempt.reply["log_index"]
+            and other.received_frame > attempt.reply["received_frame"] + 1
+        ]
+        if reason == "cancelled_by_panic":
+            is_justified = is_ended_by_panic(attempt.request) and any(
+                has_verb(other.request, ["panic"])
+                and not precedes_on_one_voter(other.attempts, attempts)
+                for other in later_requests
+            )
+        else:
+            is_justified = (
+                has_verb(attempt.request, ["panic"])
+                and attempt.replied_at_ns - attempts[0].sent_at_ns > MAX_PANIC_DELAY_NS
+                and any(
+                    other.has_run and starts_playback(other.request) for other in later_requests
+                )
+            )
+        if not is_justified:
+            yield Violation("unjustified_panic_refusal", str(attempt))
