@@ -14,3 +14,7 @@ another voter could have run the cue late. With the default limit it can run up 
 [failed whenever voter-0 stalled](stalled-voter-delays-commands.md).
 
 **Test.** `ClusterClientTest.DoesNotRetryAfterMaxDelayFrames`.
+
+**Open.** A limit of 60 frames, given or by default, does not end the retries. Ending them after 1 s would fail every
+command whose first voter takes its 2 s to answer. The expected failure is
+`KnownBugClientTest.DoesNotRetryAfterTheDefaultMaxDelayFrames`.

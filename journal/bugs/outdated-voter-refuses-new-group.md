@@ -12,7 +12,7 @@ has no majority, it answers 503 and the client retries. The request is refused e
 **Rejected.** Forwarding unknown names would turn every typing error into a logged, final refusal that names no field.
 
 **Cost.** A typing error in a surface name takes one round trip between the voters, and gets `no_quorum` without them.
-OSC still answers such a name with an error at once.
+OSC [holds the command](osc-refuses-new-group.md) instead.
 
 **Test.** `test_new_group_is_not_refused_as_invalid`,
 `DispatchTest.GivesNoFinalRefusalForAGroupThatThisVoterDoesNotKnow`

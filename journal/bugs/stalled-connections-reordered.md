@@ -10,7 +10,7 @@ played on.
 **Fix.** After a stall, the control thread collects the backlog for up to four turns, and sorts its requests by arrival.
 Each stream keeps its order.
 
-**Cost.** TCP gives a backlog the time of its last byte. A command that has later input behind it on its connection can
-therefore still follow a later command of another one.
+**Cost.** TCP gives a backlog the time of its last byte. A command that had later input behind it on its connection
+therefore [followed a later command](tcp-backlog-has-one-time.md) of another one.
 
 **Test.** `test_stalled_commands_on_two_connections_keep_their_order`

@@ -1,14 +1,20 @@
-# Open: later input renews a TCP command in a short stall
+# Later input renewed a TCP command in a short stall
 
 **Found by.** The model that [sorted stalled backlogs](stalled-connections-reordered.md).
 
-**Symptom.** A voter stalls for under 450 ms. GO arrives on one connection, Stop on another, and then more input on the
-first. The GO runs after the Stop. Before the sorting, that case was usually in order and its mirror image was not. By
-reading, an older TCP fader value replaces a newer one in the same way.
+**Symptom.** A voter stalled for under 450 ms. GO arrived on one connection, Stop on another, and then more input on the
+first. The GO ran after the Stop. By reading, an older TCP fader value replaced a newer one in the same way.
 
-**Cause.** The kernel gives a TCP backlog only the time of its last byte.
+**Cause.** The kernel gives a TCP backlog only the time of its last byte, and the sort used it for every command.
 
-**Why it is open.** The order cannot be known. A panic is protected by refusing the cue; doing so for every command
-would refuse cues in every short stall.
+**Fix.** Each message records whether input precedes and follows it in its backlog. Only the last keeps that time. The
+first follows the order in which the sockets became readable, which is that of their first bytes. Where neither
+decides, a request that starts playback takes the earliest possible time and any other the latest. A fader value with
+input behind it counts from the start of the stall, as one from MIDI does.
 
-**Expected failure.** `test_later_input_does_not_renew_a_command_in_a_short_stall`
+**Rejected.** Refusing every command of unknown order would refuse cues in every short stall.
+
+**Cost.** No fix can recover the order of a command that has input on both sides. A GO that really followed a Stop on
+another connection can then run before it, and a fader value can lose to an older one that was set during the stall.
+
+**Tests.** `BacklogOrderTest.*`, `BacklogLevelTest.*`, `test_later_input_does_not_renew_a_command_in_a_short_stall`

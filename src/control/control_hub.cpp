@@ -10,6 +10,8 @@
 
 #include "config/secrets.h"
 #include "control/background_thread.h"
+#include "control/backlog_order.h"
+#include "control/media_name_reader.h"
 #include "control/stall_detector.h"
 
 namespace cuelock {
@@ -39,19 +41,6 @@ void remove_superseded_levels(std::vector<LevelInput>& levels) {
     later = later | level.action.surfaces;
   }
   std::erase_if(levels, [](const LevelInput& level) { return level.action.surfaces.empty(); });
-}
-
-/// Sockets are read in the order in which they became readable. This keeps the order of each
-/// stream, and that of the datagrams.
-void sort_by_arrival(std::vector<ControlAttempt>& attempts) {
-  std::map<std::uint64_t, LocalTime> stream_times;
-  std::multimap<LocalTime, ControlAttempt> sorted;
-  for (auto& attempt : std::exchange(attempts, {})) {
-    auto& time = stream_times.try_emplace(attempt.arrival.stream_id, kDistantPast).first->second;
-    time = std::max(time, attempt.arrival.latest);
-    sorted.emplace(time, std::move(attempt));
-  }
-  std::ranges::move(std::views::values(sorted), std::back_inserter(attempts));
 }
 
 void merge_input(ControlInput source, ControlInput& destination) {
@@ -154,9 +143,12 @@ struct ControlHub::State {
   bool is_asset_alarm_stale = false;
   /// Set on voters.
   std::optional<BackgroundThread> asset_thread;
+  std::optional<MediaNameReader> name_reader;
   std::string process_id = generate_random_hex(sizeof(std::uint64_t));
   std::uint64_t generated_id_count = 0;
   AttemptTable attempts;
+  Arrival last_request_arrival{kDistantPast};
+  std::int64_t request_count = 0;
 
   std::optional<ControlInput> staged_input;
   std::mutex input_mutex;
@@ -176,7 +168,12 @@ struct ControlHub::State {
 ControlHub::ControlHub(const Rig& rig, NodeId node, ControlHubOptions options)
     : rig_(rig), node_(node), state_(std::make_unique<State>(rig, std::move(options))) {
   if (node != rig.get_sink()) state_->asset_thread.emplace(*this, "assets");
-  reload_media_names();
+  if (!state_->options.read_staged_media) return;
+  state_->name_reader.emplace(state_->io_context, state_->options.read_staged_media,
+                              [&state = *state_](const StagedMedia& media) {
+                                state.names.add_media_version(media.version, media.assets);
+                                state.is_asset_alarm_stale = true;
+                              });
 }
 
 ControlHub::~ControlHub() = default;
@@ -191,8 +188,12 @@ const NameIndex& ControlHub::get_names() const {
 
 bool ControlHub::reload_media_names() {
   const auto version_count = get_names().get_media_version_count();
-  state_->options.add_staged_media(state_->names);
+  if (state_->name_reader) state_->name_reader->reload_names();
   return get_names().get_media_version_count() > version_count;
+}
+
+bool ControlHub::is_reading_media_names() const {
+  return state_->name_reader && state_->name_reader->is_reading();
 }
 
 std::optional<MediaVersion> ControlHub::find_missing_manifest() const {
@@ -212,12 +213,18 @@ const ReplyCounters& ControlHub::get_counters() const {
   return state_->attempts.get_counters();
 }
 
+std::int64_t ControlHub::get_request_count() const {
+  return state_->request_count;
+}
+
 std::string ControlHub::generate_request_id(std::string_view prefix) {
   return fmt::format("{}-{}-{}", prefix, state_->process_id, ++state_->generated_id_count);
 }
 
 void ControlHub::submit_request(const Request& request, Arrival arrival, ReplyHandler on_reply,
                                 std::uint64_t connection_id) {
+  state_->last_request_arrival = arrival;
+  ++state_->request_count;
   state_->attempts.add_request(connection_id, request, arrival, std::move(on_reply),
                                state_->stage_input());
 }
@@ -229,10 +236,17 @@ void ControlHub::submit_sink_command(SinkVerb verb, NodeId player, Arrival arriv
 }
 
 void ControlHub::submit_level(const Action& action, Arrival arrival, std::string group) {
-  const bool is_expired = arrival.is_expired(read_monotonic_clock());
-  state_->stage_input().levels.push_back({action,
-                                          is_expired ? arrival.get_earliest() : arrival.latest,
-                                          state_->attempts.get_last_attempt(), std::move(group)});
+  auto time = arrival.latest;
+  if (arrival.is_expired(read_monotonic_clock())) {
+    time = arrival.get_earliest();
+  } else if (arrival.has_later_input && arrival.uncertainty > Duration()) {
+    // The value must not replace a newer one, nor count as older than a request before it.
+    const auto& request = state_->last_request_arrival;
+    time = std::max(arrival.get_earliest(),
+                    request.stream_id == arrival.stream_id ? request.latest : kDistantPast);
+  }
+  state_->stage_input().levels.push_back(
+      {action, time, state_->attempts.get_last_attempt(), std::move(group)});
 }
 
 void ControlHub::submit_levels(const std::vector<Action>& actions,

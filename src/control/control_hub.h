@@ -15,7 +15,7 @@
 #include <thread>
 
 #include "api/alarms.h"
-#include "api/name_index.h"
+#include "api/staged_media.h"
 #include "control/attempt_table.h"
 #include "model/status.h"
 
@@ -49,8 +49,8 @@ struct ControlHubOptions {
   /// Runs on the control thread after a batch of input. It must not block, and must cause the
   /// protocol thread to call take_input.
   std::function<void()> on_input;
-  /// Adds the media versions that were staged since the last call.
-  std::function<void(NameIndex&)> add_staged_media = [](NameIndex&) {};
+  /// Returns the media versions to add since the last call. It runs on a thread of its own.
+  std::function<std::vector<StagedMedia>()> read_staged_media;
 };
 
 class ControlHub {
@@ -74,8 +74,10 @@ class ControlHub {
   /// Surfaces, the loaded show's surface groups, nodes and assets.
   [[nodiscard]] const NameIndex& get_names() const;
   /// Reads the disk for newly staged assets, and returns whether it found a new version. On the cue
-  /// path, call it only after a lookup has failed.
+  /// path, call it only after a lookup has failed. It waits up to 80 ms for the disk.
   bool reload_media_names();
+  /// Whether a read has outlasted that wait, so that get_names may lack a staged version.
+  [[nodiscard]] bool is_reading_media_names() const;
   /// The active version, if this host lacks its manifest.
   [[nodiscard]] std::optional<MediaVersion> find_missing_manifest() const;
   /// Never null. It has no lists until a show is loaded.
@@ -83,6 +85,8 @@ class ControlHub {
   /// `on_show` runs after each change of the show, with the time at which its load arrived.
   void set_show_handler(std::function<void(LocalTime)> on_show);
   [[nodiscard]] const ReplyCounters& get_counters() const;
+  /// The number of calls of submit_request.
+  [[nodiscard]] std::int64_t get_request_count() const;
   /// `prefix`, a random number of this process and a counter, for a sender that supplies no id.
   [[nodiscard]] std::string generate_request_id(std::string_view prefix);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <utility>
 
 #include "model/arrival.h"
 
@@ -33,6 +34,15 @@ class StreamBacklog {
     return arrival;
   }
 
+  /// The arrival of the next message, which the read with `arrival` has completed.
+  [[nodiscard]] Arrival observe_message(Arrival arrival, bool has_later_input) {
+    const auto previous_time = std::exchange(message_time_, arrival.latest);
+    if (arrival.uncertainty == Duration()) return arrival;
+    arrival.has_earlier_input = previous_time > arrival.get_earliest();
+    arrival.has_later_input = has_later_input;
+    return arrival;
+  }
+
  private:
   static constexpr std::size_t kLargeReadBytes = 4096;
   static constexpr Duration kMaxRoundTrip = 50ms;
@@ -43,6 +53,7 @@ class StreamBacklog {
   LocalTime start_time_;
   LocalTime end_time_ = kDistantPast;
   LocalTime deadline_;
+  LocalTime message_time_ = kDistantPast;
 };
 
 }  // namespace cuelock

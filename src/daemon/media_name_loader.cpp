@@ -1,14 +1,12 @@
 #include "daemon/media_name_loader.h"
 
-#include "api/staged_media.h"
 #include "config/media_versions.h"
 
 namespace cuelock {
 
-void MediaNameLoader::load_names(NameIndex& names) {
-  const std::size_t version_count = names.get_media_version_count();
-  add_staged_media(config_, names);
-  bool has_changed = names.get_media_version_count() > version_count;
+std::vector<StagedMedia> MediaNameLoader::load_names() {
+  auto staged = read_staged_media(config_, known_versions_);
+  bool has_changed = !staged.empty();
   if (const MediaVersion version = active_version_; version != loaded_version_) {
     if (const auto manifest = read_version_manifest(config_, version)) {
       loaded_version_ = version;
@@ -17,7 +15,9 @@ void MediaNameLoader::load_names(NameIndex& names) {
     }
   }
   // The version that is added last wins.
-  if (has_changed) names.add_media_version(loaded_version_, loaded_assets_);
+  if (has_changed) staged.push_back({loaded_version_, loaded_assets_});
+  for (const auto& media : staged) known_versions_.insert(media.version);
+  return staged;
 }
 
 }  // namespace cuelock

@@ -81,9 +81,9 @@ void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& l
   set_thread_priority(Priority::kVoter);
 
   MediaNameLoader name_loader(config);
-  ControlHub hub(config.rig, node.id,
-                 {.on_input = loop.make_waker(),
-                  .add_staged_media = [&](NameIndex& names) { name_loader.load_names(names); }});
+  ControlHub hub(config.rig, node.id, {.on_input = loop.make_waker(), .read_staged_media = [&] {
+                                         return name_loader.load_names();
+                                       }});
   const HttpServer http(hub, make_http_options(config, node));
   AdapterContext adapters(hub, config.control, node.host);
   OscServer osc(adapters, node.osc_port);

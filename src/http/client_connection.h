@@ -79,6 +79,10 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   [[nodiscard]] bool is_closing() const { return closing_; }
   [[nodiscard]] bool can_start_request(std::size_t unanswered_count) const;
 
+  /// Call it for each complete message, before get_caller. `input` is what follows the message.
+  void observe_message(std::string_view input) {
+    caller_.arrival = backlog_.observe_message(caller_.arrival, !input.empty());
+  }
   /// Records that the client has sent a request with `access`.
   void record_request(Access access);
   /// Makes this the last connection of its access level to be evicted.

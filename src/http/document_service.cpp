@@ -166,9 +166,17 @@ void DocumentService::load_show(std::string text, Arrival arrival, Responder res
           return split_show(show, request_id, /*console=*/"");
         });
       },
-      [this, arrival](Result<std::vector<Request>> parts) {
+      [this, arrival,
+       may_lack_names = hub_.is_reading_media_names()](Result<std::vector<Request>> parts) {
         if (hub_.has_stalled_since(arrival))
           return std::exchange(load_responder_, {})(make_stall_response());
+        if (!parts && may_lack_names) {
+          return std::exchange(load_responder_, {})(make_refusal_response(
+              503, kManifestMissingCode,
+              fmt::format("This voter is still reading its media manifests, so retry or ask "
+                          "another voter. With the assets that it knows: {}",
+                          parts.error().message)));
+        }
         if (!parts) {
           return std::exchange(load_responder_, {})(
               make_refusal_response(400, "invalid_show", parts.error().message));

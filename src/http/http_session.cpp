@@ -66,6 +66,7 @@ class HttpSession final : public Session {
     if (!had_header) check_header();
     if (connection_.is_closing()) return true;
     if (parser_->is_done()) {
+      connection_.observe_message(input);
       finish_request();
     } else if (had_header && context_.buffered_body_bytes > kMaxBufferedBodyBytes) {
       abort_request(make_refusal_response(

@@ -62,6 +62,7 @@ class WebSocketSession final : public Session {
         has_partial_message_ = !input.empty();
         return;
       }
+      connection_.observe_message(input);
       const auto& [opcode, payload] = **message;
       if (opcode == WebSocketOpcode::kText) handle_text(payload);
       if (opcode == WebSocketOpcode::kPing) send_control_frame(WebSocketOpcode::kPong, payload);

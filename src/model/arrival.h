@@ -14,6 +14,10 @@ struct Arrival {
   /// When the operator gave the command, if the client reports that. All its copies share this
   /// time.
   LocalTime issue_time = kDistantFuture;
+  /// Whether other input precedes and follows this one in a TCP backlog. `latest` is the time of
+  /// the backlog's last byte.
+  bool has_earlier_input = false;
+  bool has_later_input = false;
 
   /// The arrival that orders a write to an output register, so that a late copy is not a new write.
   [[nodiscard]] Arrival date_from_issue() const {

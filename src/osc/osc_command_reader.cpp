@@ -10,6 +10,7 @@ using enum TransportVerb;
 using Operations = std::vector<TransportOperation>;
 
 constexpr auto kUnknownAddress = "the address is unknown";
+constexpr auto kUnknownSurface = "no surface or group matches";
 
 struct VerbPath {
   std::string_view path;
@@ -161,8 +162,7 @@ struct CommandReader {
     for (SurfaceId id; id.value < names.get_rig().surfaces.size(); ++id) {
       if (match_name(pattern, names.get_rig().surfaces[id.value].name)) surfaces.insert(id);
     }
-    if (surfaces.empty())
-      reader.record_error(fmt::format("no surface or group matches \"{}\"", pattern));
+    if (surfaces.empty()) reader.record_error(fmt::format("{} \"{}\"", kUnknownSurface, pattern));
     return surfaces;
   }
 
@@ -219,6 +219,10 @@ struct CommandReader {
 };
 
 }  // namespace
+
+bool is_unknown_surface(const Error& error) {
+  return error.message.find(kUnknownSurface) != std::string::npos;
+}
 
 ConsoleCommand read_osc_command(OscMessageReader& reader, const Show& show, const NameIndex& names,
                                 std::int64_t& work_budget) {

@@ -15,4 +15,7 @@ inline constexpr std::int64_t kOscWorkBudget = 250'000;
 [[nodiscard]] ConsoleCommand read_osc_command(OscMessageReader& reader, const Show& show,
                                               const NameIndex& names, std::int64_t& work_budget);
 
+/// Whether `error` is about a name that a later show may have as a surface group.
+[[nodiscard]] bool is_unknown_surface(const Error& error);
+
 }  // namespace cuelock

@@ -14,7 +14,9 @@ constexpr char kEscapedEscape = '\xdd';
 
 Result<> OscFramer::read_packets(std::string_view bytes,
                                  const std::function<void(std::string_view)>& on_packet) {
+  unread_byte_count_ = bytes.size();
   for (const char byte : bytes) {
+    --unread_byte_count_;
     if (!has_length_prefix_) {
       // Otherwise the body of a web page's HTTP request to this port would count as packets.
       if (byte != 0 && byte != kEnd && byte != '/' && byte != '#')

@@ -14,6 +14,8 @@ class OscFramer {
   /// unusable.
   [[nodiscard]] Result<> read_packets(std::string_view bytes,
                                       const std::function<void(std::string_view)>& on_packet);
+  /// For `on_packet`: whether more of `bytes` follows its packet.
+  [[nodiscard]] bool has_unread_bytes() const { return unread_byte_count_ > 0; }
   /// Uses the peer's framing, and for SLIP an END at both ends.
   [[nodiscard]] std::string frame_packet(std::string_view packet) const;
 
@@ -26,6 +28,7 @@ class OscFramer {
   std::string packet_;
   std::size_t prefix_byte_count_ = 0;
   std::size_t declared_bytes_ = 0;
+  std::size_t unread_byte_count_ = 0;
   bool is_escaped_ = false;
 };
 

@@ -3,12 +3,15 @@
 #include <boost/json/serialize.hpp>
 
 #include "api/reply_json.h"
+#include "osc/osc_command_reader.h"
 #include "system/clock.h"
 
 namespace cuelock {
 namespace {
 
 using enum OscSessionMessage::Type;
+
+constexpr std::size_t kMaxHeldPacketCount = 256;
 
 OscMessage make_reply(const std::string& address, bool succeeded, boost::json::value data) {
   const boost::json::object json{
@@ -42,10 +45,49 @@ void OscServer::handle_packet(const OscPeer& peer, std::string_view packet, Arri
       context_.get_hub().reload_media_names()) {
     translation = translate_messages(*messages, arrival.latest);
   }
-  if (!translation) return reject_input(peer, messages->front().address, translation.error());
+  if (!translation && is_unknown_surface(translation.error()))
+    return hold_packet(peer, *messages, arrival);
+  submit_translation(peer, *messages, std::move(translation), arrival);
+}
+
+void OscServer::submit_translation(const OscPeer& peer, const std::vector<OscMessage>& messages,
+                                   Result<OscTranslation> translation, Arrival arrival) {
+  if (!translation) return reject_input(peer, messages.front().address, translation.error());
   for (const auto& message : translation->session_messages) handle_session_message(peer, message);
   for (auto& batch : translation->batches) submit_batch(peer, std::move(batch), arrival);
-  record_ignored_gos(peer, *messages, arrival);
+  record_ignored_gos(peer, messages, arrival);
+}
+
+void OscServer::hold_packet(const OscPeer& peer, const std::vector<OscMessage>& messages,
+                            Arrival arrival) {
+  if (held_packet_count_ == kMaxHeldPacketCount)
+    return refuse_held_packet(peer, messages, RefusalReason::kOverloaded);
+  ++held_packet_count_;
+  auto& hub = context_.get_hub();
+  hub.confirm_show(
+      [this, &hub, peer, messages, arrival,
+       direct_count = hub.get_request_count() - held_request_count_](const Reply& reply) {
+        --held_packet_count_;
+        auto translation = translate_messages(messages, arrival.latest);
+        if (!translation && reply.status != ReplyStatus::kAcknowledged)
+          return refuse_held_packet(peer, messages, reply.reason);
+        // No command waits behind a held packet, so that must not run after one.
+        const auto request_count = hub.get_request_count();
+        if (translation && request_count - held_request_count_ != direct_count)
+          return refuse_held_packet(peer, messages, RefusalReason::kSuperseded);
+        submit_translation(peer, messages, std::move(translation), arrival);
+        held_request_count_ += hub.get_request_count() - request_count;
+      });
+}
+
+void OscServer::refuse_held_packet(const OscPeer& peer, const std::vector<OscMessage>& messages,
+                                   RefusalReason reason) {
+  const auto& address = messages.front().address;
+  reject_input(peer, address,
+               {fmt::format("{}: this voter did not know the surface or group, but may have lacked "
+                            "the last show load; send the command again",
+                            address)},
+               get_reason_code(reason));
 }
 
 void OscServer::record_ignored_gos(const OscPeer& peer, const std::vector<OscMessage>& messages,
@@ -159,10 +201,11 @@ void OscServer::expire_sessions() {
   });
 }
 
-void OscServer::reject_input(const OscPeer& peer, const std::string& address, const Error& error) {
+void OscServer::reject_input(const OscPeer& peer, const std::string& address, const Error& error,
+                             std::string_view reason_code) {
   context_.report_ignored_input("OSC", peer.console, error.message);
   send_message(peer, make_reply(address, false,
-                                encode_refusal("invalid_request", error.message, /*final=*/false)));
+                                encode_refusal(reason_code, error.message, /*final=*/false)));
 }
 
 void OscServer::send_message(const OscPeer& peer, const OscMessage& message) {

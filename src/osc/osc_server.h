@@ -31,6 +31,12 @@ class OscServer {
   void handle_packet(const OscPeer& peer, std::string_view packet, Arrival arrival);
   [[nodiscard]] Result<OscTranslation> translate_messages(const std::vector<OscMessage>& messages,
                                                           LocalTime arrival);
+  void submit_translation(const OscPeer& peer, const std::vector<OscMessage>& messages,
+                          Result<OscTranslation> translation, Arrival arrival);
+  /// Translates `messages` again once this voter has every acknowledged show load.
+  void hold_packet(const OscPeer& peer, const std::vector<OscMessage>& messages, Arrival arrival);
+  void refuse_held_packet(const OscPeer& peer, const std::vector<OscMessage>& messages,
+                          RefusalReason reason);
   void submit_batch(const OscPeer& peer, OscBatch batch, Arrival arrival);
   /// Records the GOs of an Eos console among `messages` whose cue the show lacks.
   void record_ignored_gos(const OscPeer& peer, const std::vector<OscMessage>& messages,
@@ -41,13 +47,17 @@ class OscServer {
 
   [[nodiscard]] Session* find_session(const OscPeer& peer);
   void expire_sessions();
-  void reject_input(const OscPeer& peer, const std::string& address, const Error& error);
+  void reject_input(const OscPeer& peer, const std::string& address, const Error& error,
+                    std::string_view reason_code = "invalid_request");
   void send_message(const OscPeer& peer, const OscMessage& message);
 
   AdapterContext& context_;
   const Socket& udp_socket_;
   OscTcpListener tcp_listener_;
   std::vector<Session> sessions_;
+  std::size_t held_packet_count_ = 0;
+  /// The part of ControlHub::get_request_count that came from held packets.
+  std::int64_t held_request_count_ = 0;
   /// Set while a session has feedback.
   Subscription subscription_;
 };

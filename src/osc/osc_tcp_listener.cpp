@@ -78,8 +78,10 @@ void OscTcpListener::receive_packets(Connection& connection) {
   const auto arrival =
       connection.backlog.observe_read(context_.get_hub().get_stream_arrival(input->arrival),
                                       input->bytes.size(), read_monotonic_clock());
-  const auto result = connection.framer.read_packets(
-      input->bytes, [&](std::string_view packet) { on_packet_(connection.peer, packet, arrival); });
+  const auto result = connection.framer.read_packets(input->bytes, [&](std::string_view packet) {
+    on_packet_(connection.peer, packet,
+               connection.backlog.observe_message(arrival, connection.framer.has_unread_bytes()));
+  });
   if (!result)
     context_.report_ignored_input("OSC", connection.peer.console, result.error().message);
   if (!result || input->bytes.empty())

@@ -2,14 +2,16 @@
 
 import fcntl
 import signal
-from contextlib import closing, suppress
+from contextlib import closing
 
-from harness.known_bugs import assert_bug_absent, expect_known_bug
 from harness.pipelining import HttpPipeline
 from harness.waiting import wait_until
 
+SHOW = """version = 1
+    lists = [{name = "main", cues = [{number = 1, actions = [
+        {type = "play", surfaces = "all", layer = 0, asset = "misspelt"}]}]}]"""
 
-@expect_known_bug("hung-disk-blocks-control-inputs")
+
 def test_mute_acts_while_the_lookup_of_an_asset_hangs(start_controlled_cluster):
     cluster = start_controlled_cluster()
     path = cluster.directory / "versions/0000000000000abc/staged.toml"
@@ -21,6 +23,7 @@ def test_mute_acts_while_the_lookup_of_an_asset_hangs(start_controlled_cluster):
         fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         pipeline.send_request("/v1/cues", {"request_id": "a", "actions": [action]})
         wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "a blocked open")
-        with suppress(TimeoutError):
-            cluster.send_http_request("voter-0", "POST", "/v1/mute", timeout_s=1)
-        assert_bug_absent(cluster.get_status("sink")["muted"], "the mute had no effect")
+        cluster.send_http_request("voter-0", "POST", "/v1/mute")
+        assert cluster.get_status("sink")["muted"]
+        http_status, reply = cluster.send_http_request("voter-0", "POST", "/v1/show", SHOW)
+        assert (http_status, reply["reason"]) == (503, "manifest_missing")

@@ -74,6 +74,13 @@ def test_new_group_is_not_refused_as_invalid(cluster):
     wait_until(lambda: post_body(cluster, follower, "/v1/levels", level)[0] == 400, "the refusal")
 
 
+def test_osc_does_not_call_a_new_group_unknown(cluster):
+    with hide_load_from_follower(cluster) as follower, cluster.connect_osc(follower) as client:
+        client.settimeout(5)
+        result = client.request_result("/surface/roof/layer/0/stop")
+    assert result["reason"] == "no_quorum", result
+
+
 def wait_for_levels(cluster, voter):
     status = cluster.wait_for_status(lambda status: status["levels"], "a level", voter)
     return [(level["layer"], level["surfaces"]) for level in status["levels"]]

@@ -1,6 +1,7 @@
 #include "client/cluster_client.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <mutex>
@@ -225,6 +226,17 @@ TEST_F(ClusterClientTest, DoesNotRetryAfterMaxDelayFrames) {
   EXPECT_EQ(client.submit_request(request).value().status, ReplyStatus::kUnconfirmed);
   EXPECT_THAT(silent.get_history(), ElementsAre("a"));
   EXPECT_THAT(second.get_history(), IsEmpty());
+}
+
+using KnownBugClientTest = ClusterClientTest;
+
+TEST_F(KnownBugClientTest, DoesNotRetryAfterTheDefaultMaxDelayFrames) {
+  add_node(0);
+  auto& second = add_node(1, {{"a", make_acknowledgement()}});
+  ASSERT_TRUE(client.submit_request(make_stop_cue("a")));
+  constexpr auto kJournalPath = "journal/bugs/command-retry-ignores-max-delay.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(second.get_history(), IsEmpty()) << kJournalPath,
+                          kJournalPath);
 }
 
 TEST_F(ClusterClientTest, CountsThePriorDelayAgainstMaxDelayFrames) {

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "control/control_input.h"
+
+namespace cuelock {
+
+/// Sorts the requests of a stall by arrival. They must be in the order of reading, which is the
+/// order in which their sockets became readable. Each stream keeps its order, and so do the
+/// datagrams. Where the order is unknown, a request that starts playback comes first, so that it
+/// cannot undo a later stop.
+void sort_by_arrival(std::vector<ControlAttempt>& attempts);
+
+}  // namespace cuelock

@@ -1,0 +1,48 @@
+#include "control/media_name_reader.h"
+
+#include <boost/asio/post.hpp>
+
+namespace cuelock {
+namespace {
+
+/// The timeout is a number of short waits, so that a stall of the whole process uses only one.
+constexpr int kMaxWaitCount = 16;
+constexpr Duration kWaitInterval = 5ms;
+
+}  // namespace
+
+MediaNameReader::MediaNameReader(boost::asio::io_context& io_context, Read read,
+                                 MediaHandler on_media)
+    : io_context_(io_context), read_(std::move(read)), on_media_(std::move(on_media)) {
+  boost::asio::post(thread_, [] { ::pthread_setname_np(::pthread_self(), "media-names"); });
+  for (const auto& media : read_()) on_media_(media);
+}
+
+void MediaNameReader::reload_names() {
+  deliver_result();
+  if (is_reading()) {
+    needs_another_read_ = true;
+    return;
+  }
+  start_read();
+  for (int count = 0; count < kMaxWaitCount; ++count) {
+    if (result_.wait_for(kWaitInterval) == std::future_status::ready) return deliver_result();
+  }
+}
+
+void MediaNameReader::start_read() {
+  std::packaged_task<std::vector<StagedMedia>()> task(read_);
+  result_ = task.get_future();
+  boost::asio::post(thread_, [this, task = std::move(task)]() mutable {
+    task();
+    boost::asio::post(io_context_, [this] { deliver_result(); });
+  });
+}
+
+void MediaNameReader::deliver_result() {
+  if (!is_reading() || result_.wait_for(Duration()) != std::future_status::ready) return;
+  for (const auto& media : result_.get()) on_media_(media);
+  if (std::exchange(needs_another_read_, false)) start_read();
+}
+
+}  // namespace cuelock

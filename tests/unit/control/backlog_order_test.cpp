@@ -1,0 +1,101 @@
+#include "control/backlog_order.h"
+
+#include <gmock/gmock.h>
+
+#include "api/fixtures.h"
+#include "control/run_handlers.h"
+#include "control/stream_backlog.h"
+#include "system/clock.h"
+
+namespace cuelock {
+namespace {
+
+using enum TransportVerb;
+using testing::ElementsAre;
+
+/// A message that is no request, such as a status query.
+constexpr auto kQuery = kActions;
+
+class BacklogOrderTest : public testing::Test {
+ protected:
+  /// Reads one connection, whose last byte arrived `age` after the start of the stall.
+  void read_stream(const std::vector<TransportVerb>& verbs, Duration age) {
+    StreamBacklog backlog;
+    const auto read = backlog.observe_read({kStallStart + age, age}, 100, kStallStart + 400ms);
+    for (const auto& verb : verbs) {
+      const auto arrival = backlog.observe_message(read, &verb != &verbs.back());
+      if (verb == kQuery) continue;
+      attempts_.push_back(
+          {{},
+           EncodedRequest({.request_id = "a", .command = TransportCommand{{{verb}}}}),
+           arrival});
+    }
+  }
+
+  std::vector<TransportVerb> sort_verbs() {
+    sort_by_arrival(attempts_);
+    std::vector<TransportVerb> verbs;
+    for (const auto& attempt : std::exchange(attempts_, {})) {
+      verbs.push_back(
+          std::get<TransportCommand>(attempt.request.to_request().command).operations.at(0).verb);
+    }
+    return verbs;
+  }
+
+ private:
+  static constexpr LocalTime kStallStart{1h};
+  std::vector<ControlAttempt> attempts_;
+};
+
+TEST_F(BacklogOrderTest, LaterInputDoesNotRenewTheFirstCommandOfAStream) {
+  read_stream({kGo, kResume}, 300ms);
+  read_stream({kStop}, 200ms);
+  EXPECT_THAT(sort_verbs(), ElementsAre(kGo, kStop, kResume));
+  read_stream({kStop, kQuery}, 300ms);
+  read_stream({kGo}, 200ms);
+  EXPECT_THAT(sort_verbs(), ElementsAre(kStop, kGo));
+}
+
+TEST_F(BacklogOrderTest, CommandFollowsTheOnlyInputOfAStreamThatWasReadableEarlier) {
+  read_stream({kStop}, 100ms);
+  read_stream({kGo, kQuery}, 300ms);
+  EXPECT_THAT(sort_verbs(), ElementsAre(kStop, kGo));
+}
+
+TEST_F(BacklogOrderTest, LastCommandOfAStreamKeepsItsTime) {
+  read_stream({kQuery, kGo}, 300ms);
+  read_stream({kStop}, 200ms);
+  EXPECT_THAT(sort_verbs(), ElementsAre(kStop, kGo));
+}
+
+TEST_F(BacklogOrderTest, GoPrecedesAStopWhereTheOrderIsUnknown) {
+  read_stream({kQuery, kStop, kQuery}, 300ms);
+  read_stream({kGo}, 200ms);
+  EXPECT_THAT(sort_verbs(), ElementsAre(kGo, kStop));
+  read_stream({kQuery, kStop}, 200ms);
+  read_stream({kGo, kQuery}, 300ms);
+  EXPECT_THAT(sort_verbs(), ElementsAre(kGo, kStop));
+  read_stream({kQuery, kGo}, 200ms);
+  read_stream({kStop, kQuery}, 300ms);
+  EXPECT_THAT(sort_verbs(), ElementsAre(kGo, kStop));
+}
+
+TEST(BacklogLevelTest, ValueWithLaterInputCountsFromTheStallOrTheRequestBeforeIt) {
+  const Rig rig = make_control_rig();
+  ControlHub hub(rig, NodeId(0), {.on_input = [] {}});
+  // In the future, so that no stall of this test can make the input expire.
+  const Arrival last{read_monotonic_clock() + 1h, 200ms, 1};
+  auto earlier = last;
+  earlier.has_later_input = true;
+  hub.submit_level({}, earlier);
+  hub.submit_level({}, last);
+  hub.submit_request({"a", "console", Cue()}, earlier, [](const Reply&) {});
+  hub.submit_level({}, earlier);
+  run_handlers(hub);
+  const auto has_time = [](LocalTime time) { return testing::Field(&LevelInput::arrival, time); };
+  EXPECT_THAT(hub.take_input().levels, ElementsAre(has_time(last.get_earliest()),
+                                                   has_time(last.latest), has_time(last.latest)));
+}
+
+}  // namespace
+}  // namespace cuelock

@@ -1,0 +1,32 @@
+#include "control/media_name_reader.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+
+namespace cuelock {
+namespace {
+
+TEST(MediaNameReader, DeliversTheResultOfAHungReadLaterAndReadsAgain) {
+  boost::asio::io_context context;
+  const auto work = boost::asio::make_work_guard(context);
+  std::promise<void> disk_recovery;
+  std::vector<MediaVersion> versions;
+  MediaNameReader reader(
+      context,
+      [read_count = std::make_shared<int>(), recovery = disk_recovery.get_future().share()] {
+        if (++*read_count > 1) recovery.wait();
+        return std::vector<StagedMedia>{{MediaVersion(*read_count)}};
+      },
+      [&](const StagedMedia& media) { versions.push_back(media.version); });
+  reader.reload_names();
+  reader.reload_names();
+  EXPECT_TRUE(reader.is_reading());
+  EXPECT_EQ(versions.size(), 1);
+  disk_recovery.set_value();
+  while (reader.is_reading()) context.run_one();
+  EXPECT_THAT(versions, testing::ElementsAre(MediaVersion(1), MediaVersion(2), MediaVersion(3)));
+}
+
+}  // namespace
+}  // namespace cuelock
