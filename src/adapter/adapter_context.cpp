@@ -182,6 +182,7 @@ Result<> AdapterContext::submit_command(ConsoleCommand command, const CommandOri
         rig.frame_rate.get_frame_at(ShowTime(due_time->time_since_epoch() + offset)) + 1;
   }
   if (auto result = validate_request(request, rig); !result) return result;
+  request.asset_name_hashes = hub_.get_names().hash_played_names(request.command);
   const auto* cue = std::get_if<Cue>(&request.command);
   if (cue != nullptr && !due_time && std::ranges::all_of(cue->actions, is_level)) {
     // Not even the last value of a MIDI backlog has a time.

@@ -14,7 +14,7 @@ std::optional<typename Map::mapped_type> find_id(const Map& ids, std::string_vie
 
 }  // namespace
 
-NameIndex::NameIndex(const Rig& rig) : rig_(rig) {
+NameIndex::NameIndex(const Rig& rig) : rig_(rig), initial_asset_count_(rig.assets.size()) {
   for (SurfaceId id; id.value < rig.surfaces.size(); ++id) {
     surfaces_.emplace(rig.surfaces[id.value].name, id);
   }
@@ -23,8 +23,9 @@ NameIndex::NameIndex(const Rig& rig) : rig_(rig) {
 }
 
 void NameIndex::add_media_version(MediaVersion version, const std::vector<Asset>& assets) {
+  restore_hidden_assets();
   media_switches_[version] = make_media_switch(rig_, version, assets);
-  version_assets_[version] = hash_asset_names(assets);
+  media_switches_[version].asset_name_hashes = hash_asset_names(assets);
   rig_.assets.resize(std::max(rig_.assets.size(), assets.size()));
   for (AssetId id; id.value < assets.size(); ++id) {
     const Asset& asset = assets[id.value];
@@ -40,6 +41,40 @@ void NameIndex::add_media_version(MediaVersion version, const std::vector<Asset>
       rig_.assets[stale->value].name.clear();
     assets_[asset.name] = id;
   }
+  hide_conflicting_assets();
+}
+
+void NameIndex::set_active_media(const MediaSwitch& media) {
+  restore_hidden_assets();
+  active_version_ = logged_version_ = media.version;
+  logged_assets_ = media.asset_name_hashes;
+  // Cue log 3 has no names, so any staged one may be wrong.
+  for (AssetId id(logged_assets_.size()); id.value < media.frame_counts.size(); ++id) {
+    const bool is_staged = id.value >= initial_asset_count_ && media.get_frame_count(id) > 0;
+    logged_assets_.push_back(is_staged ? kUnknownNameHash : 0);
+  }
+  hide_conflicting_assets();
+}
+
+void NameIndex::hide_conflicting_assets() {
+  if (logged_assets_.empty() || media_switches_.contains(logged_version_)) return;
+  const auto hashes = hash_asset_names(rig_.assets);
+  for (AssetId id; id.value < std::min(hashes.size(), logged_assets_.size()); ++id) {
+    if (!are_different_names(hashes[id.value], logged_assets_[id.value])) continue;
+    hidden_assets_[id] = std::exchange(rig_.assets[id.value], {});
+    assets_.erase(hidden_assets_[id].name);
+  }
+}
+
+void NameIndex::restore_hidden_assets() {
+  for (const auto& [id, asset] : std::exchange(hidden_assets_, {})) {
+    rig_.assets[id.value] = asset;
+    if (!asset.name.empty()) assets_[asset.name] = id;
+  }
+}
+
+std::vector<std::uint32_t> NameIndex::hash_played_names(const Command& command) const {
+  return cuelock::hash_played_names(command, rig_.assets, initial_asset_count_);
 }
 
 void NameIndex::set_surface_groups(const std::vector<SurfaceGroup>& groups) {
@@ -70,16 +105,16 @@ std::optional<NodeId> NameIndex::find_node(std::string_view name) const {
 }
 
 Result<> NameIndex::check_activation(MediaVersion version) const {
-  const AssetNameHashes& assets = version_assets_.at(version);
-  if (const auto active = version_assets_.find(active_version_); active != version_assets_.end()) {
-    if (const auto asset = find_name_conflict(active->second, assets)) {
-      return make_error(
-          "keeps the asset indexes of the active version, but index {} has another name. Stage it "
-          "again on machines that have the active version's manifest, or first activate the "
-          "initial "
-          "version, {}",
-          asset->value, format_media_version(rig_.media_version));
-    }
+  const AssetNameHashes& assets = media_switches_.at(version).asset_name_hashes;
+  const auto* active = find_media_switch(active_version_);
+  if (const auto asset = find_name_conflict(
+          active != nullptr ? active->asset_name_hashes : logged_assets_, assets)) {
+    return make_error(
+        "keeps the asset indexes of the active version, but index {} has another name. Stage it "
+        "again on machines that have the active version's manifest, or first activate the "
+        "initial "
+        "version, {}",
+        asset->value, format_media_version(rig_.media_version));
   }
   if (const auto asset = find_name_conflict(show_assets_, assets)) {
     return make_error(

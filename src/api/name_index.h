@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "api/asset_names.h"
+#include "model/asset_names.h"
 #include "model/request.h"
 
 namespace cuelock {
@@ -22,6 +22,8 @@ class NameIndex {
   /// These two say which indexes are in use; see `check_activation`.
   void set_show_assets(AssetNameHashes hashes) { show_assets_ = std::move(hashes); }
   void set_active_version(MediaVersion version) { active_version_ = version; }
+  /// While the manifest of `media` is missing, hides the names that its indexes may not have.
+  void set_active_media(const MediaSwitch& media);
 
   /// Has the assets of all versions, each with its greatest frame_count. A request that is valid
   /// for this rig stays valid after a media switch, so its retry reaches the log.
@@ -38,6 +40,8 @@ class NameIndex {
   /// Fails if the known `version` gives another name to an index of the active version or of the
   /// loaded show. The message completes "a version that".
   [[nodiscard]] Result<> check_activation(MediaVersion version) const;
+  /// The value of Request::asset_name_hashes for a `command` that was resolved with this index.
+  [[nodiscard]] std::vector<std::uint32_t> hash_played_names(const Command& command) const;
   [[nodiscard]] std::size_t get_media_version_count() const { return media_switches_.size(); }
 
  private:
@@ -47,9 +51,16 @@ class NameIndex {
   template <typename Id>
   using IdMap = boost::unordered_flat_map<std::string, Id, NameHash, std::equal_to<>>;
 
+  void hide_conflicting_assets();
+  void restore_hidden_assets();
+
   Rig rig_;
+  std::size_t initial_asset_count_;
   std::map<MediaVersion, MediaSwitch> media_switches_;
-  std::map<MediaVersion, AssetNameHashes> version_assets_;
+  /// The last activation, and the names that it gives to the indexes.
+  MediaVersion logged_version_;
+  AssetNameHashes logged_assets_;
+  std::map<AssetId, Asset> hidden_assets_;
   AssetNameHashes show_assets_;
   MediaVersion active_version_;
   IdMap<SurfaceId> surfaces_;

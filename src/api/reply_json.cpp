@@ -89,6 +89,10 @@ constexpr auto kReasons = std::to_array<ReasonDescription>({
     {RefusalReason::kPanicSuperseded, "panic_superseded", 409,
      "The panic was delayed, and a later command has started playback. If you still need the "
      "panic, send it with a new request_id."},
+    {RefusalReason::kAssetIndexConflict, "asset_index_conflict", 409,
+     "A media version that was staged without the earlier ones gives another name to an asset "
+     "index of the active version or the loaded show. Copy `versions/` to this voter from a "
+     "machine that has the active version, then use a new request_id."},
     {RefusalReason::kNoQuorum, "no_quorum", 503,
      "This voter cannot reach a leader. Retry on another voter with the same request_id."},
     {RefusalReason::kSinkUnavailable, "sink_unavailable", 503,

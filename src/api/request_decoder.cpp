@@ -215,6 +215,7 @@ Result<Request> decode_body(const Route& route, JsonElement json, const NameInde
   const auto result =
       reader.finish_reading().and_then([&] { return validate_request(request, names.get_rig()); });
   if (!result) return tl::unexpected(result.error());
+  request.asset_name_hashes = names.hash_played_names(request.command);
   return request;
 }
 

@@ -348,6 +348,7 @@ void ControlHub::deliver_media_version(MediaVersion version) {
 void ControlHub::deliver_active_media(MediaSwitch media) {
   boost::asio::post(state_->io_context, [this, media = std::move(media)]() mutable {
     reload_media_names();
+    state_->names.set_active_media(media);
     state_->active_media = std::move(media);
     state_->is_asset_alarm_stale = true;
   });

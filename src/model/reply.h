@@ -46,6 +46,7 @@ enum class RefusalReason : std::uint8_t {
   kPlayheadMoved = 18,        ///< See Request::expected_cue_number.
   kCancelledByPanic = 19,     ///< It arrived before a panic, but reached the leader after it.
   kPanicSuperseded = 20,      ///< Playback has started since the arrival of a delayed panic.
+  kAssetIndexConflict = 21,   ///< It gives another name to an asset index that is in use.
 
   // Not final: decided by one voter before it forwarded the request.
   kNoQuorum = 128,

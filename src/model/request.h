@@ -47,6 +47,8 @@ struct MediaSwitch {
   std::vector<std::int64_t> frame_counts;
   /// Every surface of the rig.
   SurfaceSet surfaces;
+  /// Indexed by AssetId; see model/asset_names.h. Empty in cue log 3 and in snapshots.
+  std::vector<std::uint32_t> asset_name_hashes;
 
   [[nodiscard]] std::int64_t get_frame_count(AssetId asset) const {
     return asset.value < frame_counts.size() ? frame_counts[asset.value] : 0;
@@ -98,6 +100,9 @@ struct Request {
   bool protects_layers = false;
   /// If not empty, the request is one GO, which is refused unless it fires this cue.
   std::string expected_cue_number;
+  /// For each play action up to the last one of a staged asset, the hash of the name that was
+  /// requested, or 0 for an initial asset. It is not part of the fingerprint.
+  std::vector<std::uint32_t> asset_name_hashes;
 
   [[nodiscard]] bool is_immediate() const { return !at_frame && !delay_frames; }
   bool operator==(const Request&) const = default;

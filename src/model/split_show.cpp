@@ -47,6 +47,8 @@ std::vector<Show> make_fragments(const Show& show) {
         byte_count += kActionOverheadBytes + action.surfaces.get_bitmap().size();
     }
   }
+  // The leader checks them again, because another version may be activated during the load.
+  fragments.back().asset_name_hashes = show.asset_name_hashes;
   return fragments;
 }
 

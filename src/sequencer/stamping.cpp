@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "sequencer/asset_index_check.h"
 #include "sequencer/panic_order.h"
 
 namespace cuelock {
@@ -258,6 +259,8 @@ Operation stamp_request(Request request, const ForwardedRequests& source,
   auto refusal =
       std::visit([&](const auto& command) { return stamp_command(command, stamped, inputs); },
                  stamped.request.command);
+  if (!refusal && has_asset_index_conflict(stamped.request, ledger))
+    refusal = Refusal{RefusalReason::kAssetIndexConflict};
   if (!refusal && timed) refusal = find_refusal(stamped, stamped.assigned_frame, inputs);
   if (!refusal) {
     refusal = find_switch_refusal(stamped.request,

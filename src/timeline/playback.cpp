@@ -171,7 +171,9 @@ LayerMask execute_cue(PlaybackState& state, const ScheduledCue& cue) {
     for (const auto& action : plain->actions)
       execution.run_action(action, stamped->affects_follows);
   } else if (const auto* media = std::get_if<MediaSwitch>(&stamped->request.command)) {
-    execution.activate_media({stamped, media});
+    // Snapshots carry this state, and players do not need the hashes of the names.
+    execution.activate_media(std::make_shared<MediaSwitch>(
+        MediaSwitch{media->version, media->frame_counts, media->surfaces}));
   } else if (stamped->resolution) {
     const auto& operations = stamped->resolution->operations;
     for (const auto& operation : operations) {

@@ -19,7 +19,7 @@ struct Schema<Action> {
 CUELOCK_SCHEMA(Cue, actions, move_times, move_groups, show_index)
 CUELOCK_SCHEMA(Cancel, target_request_id)
 CUELOCK_SCHEMA(ServiceChange, surface, in_service)
-CUELOCK_SCHEMA(MediaSwitch, version, frame_counts, surfaces)
+CUELOCK_SCHEMA(MediaSwitch, version, frame_counts, surfaces, asset_name_hashes)
 CUELOCK_SCHEMA(TransportOperation, verb, list, cue_number, actions, performance_name)
 CUELOCK_SCHEMA(TransportCommand, operations)
 CUELOCK_SCHEMA(ShowCue, number, label, actions, pre_wait_frames, continuation, post_wait_frames,
@@ -40,7 +40,7 @@ CUELOCK_CUSTOM_SCHEMA(Request) {
   visitor.template visit_alternative<MediaSwitch>(9, model.command);
   visitor.template visit_alternative<TransportCommand>(10, model.command);
   visitor.template visit_alternative<ShowPart>(11, model.command);
-  CUELOCK_FIELDS(12, group_references, protects_layers, expected_cue_number)
+  CUELOCK_FIELDS(12, group_references, protects_layers, expected_cue_number, asset_name_hashes)
 }
 
 CUELOCK_SCHEMA(Layer, asset, frame_count, loop, paused, suspended, fade_suspended, anchor_frame,

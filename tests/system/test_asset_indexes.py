@@ -64,6 +64,27 @@ def test_activation_cannot_renumber_the_active_assets(cluster):
     assert "indexes of the active version" in reply["message"]
 
 
+def test_voter_without_the_active_manifest_plays_no_other_file(cluster):
+    version = stage_assets(cluster.directory, ["intro"])
+    start_nodes(cluster, cluster.nodes)
+    media.wait_for_staged_version(cluster, version)
+    assert run_request(cluster, "media", "activate")["status"] == "acknowledged"
+    cluster.end_nodes(["voter-0"], signal.SIGKILL)
+    other_version = stage_without_earlier_versions(cluster)
+    start_nodes(cluster, ["voter-0"])
+    wait_until(lambda: cluster.get_status("voter-0")["media_version"] == version, "the activation")
+
+    # On this voter "encore" has the index that the active version gives to "intro".
+    action = {"type": "play", "surfaces": "all", "layer": 0, "asset": "encore"}
+    body = json.dumps({"request_id": "play", "actions": [action]})
+    _, reply = cluster.send_http_request("voter-0", "POST", "/v1/cues", body)
+    assert reply.get("reason") == "manifest_missing", reply
+    show_text = INTRO_SHOW.replace("intro", "encore")
+    _, reply = cluster.send_http_request("voter-0", "PUT", "/v1/show", show_text)
+    assert reply.get("reason") == "invalid_show", reply
+    assert request_activation(cluster, other_version).get("reason") == "invalid_request"
+
+
 def test_activation_cannot_renumber_the_show_even_after_a_restart(cluster):
     stage_assets(cluster.directory, ["intro"])
     start_nodes(cluster, cluster.nodes)

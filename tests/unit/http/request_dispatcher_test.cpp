@@ -53,7 +53,10 @@ TEST_F(DispatchTest, BuildsTheSwitchOnceTheManifestIsStaged) {
   EXPECT_EQ(response.status, 503);
   EXPECT_THAT(response.body, HasSubstr("no manifest of media version 0000000000000abc"));
   staged = true;
-  Request expected{"a", "", MediaSwitch{kVersion, {0, 10, 600, 600, 90}, rig.get_all_surfaces()}};
+  Request expected{
+      "a", "",
+      MediaSwitch{
+          kVersion, {0, 10, 600, 600, 90}, rig.get_all_surfaces(), hash_asset_names(assets)}};
   expected.protects_layers = true;
   EXPECT_TRUE(post_body(Endpoint::kMedia, kActivation) == expected);
 }

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "sequencer/ledger.h"
+
+namespace cuelock {
+
+/// Whether `request` gives another name to an asset index that is in use. The voter that decoded it
+/// may lack the active version's manifest, or may not have applied the last activation or load.
+[[nodiscard]] bool has_asset_index_conflict(const Request& request, const LedgerState& ledger);
+
+}  // namespace cuelock
