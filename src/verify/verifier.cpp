@@ -5,7 +5,6 @@
 
 #include "verify/checks/history_checks.h"
 #include "verify/checks/log_checks.h"
-#include "verify/checks/request_reuse_checks.h"
 #include "verify/performances.h"
 
 namespace cuelock {
@@ -37,9 +36,22 @@ void Verifier::begin_sink_run(SinkMarker marker) {
 }
 
 void Verifier::check_tick(const ClosedTick& tick, std::int64_t dropped_count) {
-  if (std::exchange(is_new_sink_run_, false)) sink_run_starts_.insert(tick.tick);
+  if (std::exchange(is_new_sink_run_, false)) {
+    sink_run_starts_.insert(tick.tick);
+    add_sink_clock(tick);
+  }
   last_tick_ = tick.tick;
+  last_tick_time_ = tick.presented_at;
   tick_checker_.check_tick(tick, dropped_count);
+}
+
+void Verifier::add_sink_clock(const ClosedTick& first_tick) {
+  const LocalTime start = sink_clocks_.empty() ? first_tick.presented_at : last_tick_time_;
+  if (!sink_clocks_.empty()) sink_clocks_.back().interval.end = first_tick.presented_at;
+  const ShowTime tick_start = evidence_.rig.frame_rate.get_frame_start(first_tick.tick);
+  sink_clocks_.push_back(
+      {{start, LocalTime::max()},
+       first_tick.presented_at - first_tick.lateness - tick_start.time_since_epoch()});
 }
 
 VerificationReport Verifier::finish_report() {
@@ -48,7 +60,7 @@ VerificationReport Verifier::finish_report() {
   const LogIndex majority_index = verify::find_majority_index(evidence_.logs);
   verify::check_logged_requests(evidence_, interpreter_, sink_run_starts_, majority_index, report_);
   verify::check_history(evidence_.history, interpreter_, majority_index, report_);
-  verify::check_request_reuse(evidence_, interpreter_, report_);
+  verify::check_request_reuse(evidence_, interpreter_, sink_clocks_, report_);
   for (const std::int64_t lead_frames : report_.cues.lead_frames) {
     if (lead_frames == evidence_.rig.lead_frames) continue;
     report_.warnings.push_back(fmt::format("cues ran with lead_frames {}; cluster.toml now has {}",

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "model/frame_record.h"
+#include "verify/checks/request_reuse_checks.h"
 #include "verify/checks/tick_checker.h"
 #include "verify/evidence.h"
 #include "verify/log_interpreter.h"
@@ -33,15 +34,18 @@ class Verifier {
   void visit_requests(const RequestObserver& observe_request) const;
 
  private:
+  void add_sink_clock(const ClosedTick& first_tick);
   void report_missing_frame_logs();
   void report_empty_recording();
 
   const Evidence evidence_;
   VerificationReport report_;
-  /// These three also cover the ticks outside the selected performance.
+  /// These also cover the ticks outside the selected performance.
   std::set<ShowFrame> sink_run_starts_;
   bool is_new_sink_run_ = true;
   ShowFrame last_tick_;
+  LocalTime last_tick_time_;
+  std::vector<verify::SinkClock> sink_clocks_;
   verify::LogInterpreter interpreter_;
   verify::TickChecker tick_checker_{evidence_, interpreter_, report_};
 };

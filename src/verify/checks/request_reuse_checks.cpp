@@ -23,8 +23,8 @@ bool starts_performance(TransportVerb verb) {
 class ReuseChecker {
  public:
   ReuseChecker(const Evidence& evidence, const LogInterpreter& interpreter,
-               VerificationReport& report)
-      : evidence_(evidence), interpreter_(interpreter), report_(report) {
+               std::span<const SinkClock> sink_clocks, VerificationReport& report)
+      : evidence_(evidence), interpreter_(interpreter), sink_clocks_(sink_clocks), report_(report) {
     const auto& changes = interpreter.get_performance_changes();
     scope_end_times_.assign(changes.size() + 1, LocalTime::max());
     next_start_times_ = scope_end_times_;
@@ -53,7 +53,8 @@ class ReuseChecker {
                // Until the next start, an equal request within kRetryWindow is a retry.
                const bool has_started = next_start_times_.at(get_scope(*logged)) < attempt.sent_at;
                return is_answered_from(*other, *logged) &&
-                      attempt.sent_at - other->replied_at > (has_started ? 0s : max_retry_age);
+                      attempt.sent_at - other->replied_at > (has_started ? 0s : max_retry_age) &&
+                      (has_started || exceeds_show_age(attempt, *logged, max_retry_age));
              });
     };
     if (attempt.reply && attempt.reply->reason == RefusalReason::kRequestIdReused
@@ -89,6 +90,18 @@ class ReuseChecker {
     return interpreter_.get_request_scope(logged.stamped.request, logged.position.index);
   }
 
+  /// Voters measure the age of `logged` in show time. Unless an era has lost time, that is at least
+  /// the real time since its first answer.
+  [[nodiscard]] bool exceeds_show_age(const ClientAttempt& attempt, const LoggedRequest& logged,
+                                      Duration max_age) const {
+    const auto received_at =
+        evidence_.rig.frame_rate.get_frame_start(logged.stamped.received_frame);
+    return std::ranges::all_of(sink_clocks_, [&](const SinkClock& clock) {
+      return clock.interval.end < attempt.sent_at || attempt.replied_at < clock.interval.start ||
+             ShowTime(attempt.sent_at - clock.origin) - received_at > max_age;
+    });
+  }
+
   [[nodiscard]] bool has_start_between(const LoggedRequest& first,
                                        const LoggedRequest& second) const {
     const auto& changes = interpreter_.get_performance_changes();
@@ -103,6 +116,7 @@ class ReuseChecker {
 
   const Evidence& evidence_;
   const LogInterpreter& interpreter_;
+  std::span<const SinkClock> sink_clocks_;
   VerificationReport& report_;
   /// For each scope of request ids, the first time at which a client knew that it had ended.
   std::vector<LocalTime> scope_end_times_;
@@ -113,7 +127,7 @@ class ReuseChecker {
 }  // namespace
 
 void check_request_reuse(const Evidence& evidence, const LogInterpreter& interpreter,
-                         VerificationReport& report) {
+                         std::span<const SinkClock> sink_clocks, VerificationReport& report) {
   if (interpreter.get_performance_changes().empty()) return;
   std::map<std::string_view, RequestIdUses> uses_by_id;
   for (const ClientAttempt& attempt : evidence.history.attempts)
@@ -122,7 +136,7 @@ void check_request_reuse(const Evidence& evidence, const LogInterpreter& interpr
     const auto found = uses_by_id.find(logged.stamped.request.request_id);
     if (found != uses_by_id.end()) found->second.entries.push_back(&logged);
   }
-  const ReuseChecker checker(evidence, interpreter, report);
+  const ReuseChecker checker(evidence, interpreter, sink_clocks, report);
   const auto is_selected = [&](const LoggedRequest* logged) {
     return report.is_selected(logged->position.index);
   };

@@ -61,5 +61,45 @@ TEST_F(RequestReuseChecks, DetectsARetryThatRunsAgainInTheNextPerformance) {
   expect_violations({Check::kRequestRanTwice});
 }
 
+/// "again" is answered, the performance ends, and the answer is repeated 10.5 s after it.
+class RetryWindowChecks : public RequestReuseChecks {
+ protected:
+  static constexpr int kRestartTick = 138;
+
+  void SetUp() override {
+    append_released_cue("again", 200, 131);
+    append_transport("end", {TransportVerb::kEndPerformance}, 135);
+    acknowledge_request("again", std::ssize(operations) - 2);
+    acknowledge_request("end", std::ssize(operations) - 1);
+    get_attempt("again").sent_at = get_attempt("again").replied_at = get_tick_start(131);
+    repeat_attempt(get_tick_start(131) + 10500ms);
+  }
+
+  void restart_sink(Duration lost_time) {
+    sink_runs[kRestartTick] = SinkMarker::kKept;
+    for (int tick = kRestartTick; tick <= kLastTick; ++tick)
+      ticks.at(tick).presented_at += lost_time;
+  }
+};
+
+TEST_F(RetryWindowChecks, DetectsARepeatedAnswerAfterTheWindow) {
+  expect_violations({Check::kStaleReply});
+  restart_sink(0s);
+  expect_violations({Check::kStaleReply});
+}
+
+TEST_F(RetryWindowChecks, ExtendsTheWindowOnlyByTheTimeThatAnEraLost) {
+  restart_sink(1s);
+  expect_violations({});
+  history.attempts.back().sent_at = history.attempts.back().replied_at += 600ms;
+  expect_violations({Check::kStaleReply});
+}
+
+TEST_F(RetryWindowChecks, IgnoresAnEraThatStartsAfterTheRepeatedAnswer) {
+  ticks.at(kRestartTick - 1).presented_at += 11s;
+  restart_sink(12s);
+  expect_violations({Check::kStaleReply});
+}
+
 }  // namespace
 }  // namespace cuelock
