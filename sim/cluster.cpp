@@ -53,8 +53,10 @@ void Cluster::poll_host(Host& host) {
   if (rig_.get_role(host.get_id()) == Role::kVoter) polled_voter_ = &host;
   // The displays are connected to the new sink, so an old one affects only the network.
   const bool is_old_sink = host.get_id() == rig_.get_sink() && &host != &get_host(host.get_id());
-  for (const auto& tick : ticks) {
+  for (auto tick : ticks) {
     if (is_old_sink) break;
+    // The verifier compares it with the times of the attempts.
+    tick.presented_at = LocalTime(get_time().time_since_epoch());
     const auto show_time = rig_.frame_rate.get_frame_start(tick.tick) + tick.lateness;
     show_time_offset_ = show_time.time_since_epoch() - get_time().time_since_epoch();
     for (auto* observer : observers_) observer->observe_tick(tick);

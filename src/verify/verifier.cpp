@@ -12,6 +12,8 @@ namespace {
 
 /// The first tick of a new cluster is a few frames after frame 0.
 constexpr Duration kMaxFirstTickDelay = 1s;
+/// A time service slews the clock of the recording, but not the show clock.
+constexpr Duration kMaxOriginDrift = 2ms;
 
 }  // namespace
 
@@ -36,22 +38,22 @@ void Verifier::begin_sink_run(SinkMarker marker) {
 }
 
 void Verifier::check_tick(const ClosedTick& tick, std::int64_t dropped_count) {
-  if (std::exchange(is_new_sink_run_, false)) {
-    sink_run_starts_.insert(tick.tick);
-    add_sink_clock(tick);
-  }
+  if (std::exchange(is_new_sink_run_, false)) sink_run_starts_.insert(tick.tick);
   last_tick_ = tick.tick;
-  last_tick_time_ = tick.presented_at;
+  track_sink_clock(tick);
   tick_checker_.check_tick(tick, dropped_count);
 }
 
-void Verifier::add_sink_clock(const ClosedTick& first_tick) {
-  const LocalTime start = sink_clocks_.empty() ? first_tick.presented_at : last_tick_time_;
-  if (!sink_clocks_.empty()) sink_clocks_.back().interval.end = first_tick.presented_at;
-  const ShowTime tick_start = evidence_.rig.frame_rate.get_frame_start(first_tick.tick);
-  sink_clocks_.push_back(
-      {{start, LocalTime::max()},
-       first_tick.presented_at - first_tick.lateness - tick_start.time_since_epoch()});
+void Verifier::track_sink_clock(const ClosedTick& tick) {
+  const LocalTime previous_time = std::exchange(last_tick_time_, tick.presented_at);
+  const ShowTime tick_start = evidence_.rig.frame_rate.get_frame_start(tick.tick);
+  const LocalTime origin = tick.presented_at - tick.lateness - tick_start.time_since_epoch();
+  if (sink_clocks_.empty()) {
+    sink_clocks_.push_back({{tick.presented_at, LocalTime::max()}, origin});
+  } else if (std::chrono::abs(origin - sink_clocks_.back().origin) > kMaxOriginDrift) {
+    sink_clocks_.back().interval.end = tick.presented_at;
+    sink_clocks_.push_back({{previous_time, LocalTime::max()}, origin});
+  }
 }
 
 VerificationReport Verifier::finish_report() {

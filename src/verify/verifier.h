@@ -34,7 +34,7 @@ class Verifier {
   void visit_requests(const RequestObserver& observe_request) const;
 
  private:
-  void add_sink_clock(const ClosedTick& first_tick);
+  void track_sink_clock(const ClosedTick& tick);
   void report_missing_frame_logs();
   void report_empty_recording();
 

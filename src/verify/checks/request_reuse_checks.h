@@ -7,9 +7,9 @@
 
 namespace cuelock::verify {
 
-/// The show clock of one run of the sink. A run that starts a new era can lose time.
+/// The show clock during a series of ticks. It changes when a new era loses or skips time.
 struct SinkClock {
-  /// When voters may have used it: from the last tick of the previous run to the first of the next.
+  /// When voters may have used it: from the tick before the series to the one after it.
   TimeInterval interval;
   /// The start of frame 0.
   LocalTime origin;

@@ -97,6 +97,7 @@ TEST_F(RetryWindowChecks, ExtendsTheWindowOnlyByTheTimeThatAnEraLost) {
 
 TEST_F(RetryWindowChecks, IgnoresAnEraThatStartsAfterTheRepeatedAnswer) {
   ticks.at(kRestartTick - 1).presented_at += 11s;
+  ticks.at(kRestartTick - 1).lateness += 11s;
   restart_sink(12s);
   expect_violations({Check::kStaleReply});
 }
