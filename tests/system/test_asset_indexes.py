@@ -80,7 +80,7 @@ def test_voter_without_the_active_manifest_plays_no_other_file(cluster):
     _, reply = cluster.send_http_request("voter-0", "POST", "/v1/cues", body)
     assert reply.get("reason") == "manifest_missing", reply
     show_text = INTRO_SHOW.replace("intro", "encore")
-    _, reply = cluster.send_http_request("voter-0", "PUT", "/v1/show", show_text)
+    _, reply = cluster.send_http_request("voter-0", "POST", "/v1/show", show_text)
     assert reply.get("reason") == "invalid_show", reply
     assert request_activation(cluster, other_version).get("reason") == "invalid_request"
 
