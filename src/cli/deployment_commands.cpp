@@ -135,8 +135,11 @@ void add_rig_command(CLI::App& program) {
   });
   CLI::App& generate =
       add_command(rig, "generate", "Write OUTPUT/HOST for each host, and OUTPUT/operator", [=] {
+        const auto check_running_cluster = [](const std::filesystem::path& directory) {
+          return load_current_config(directory).and_then(check_moved_nodes);
+        };
         return generate_rig(arguments->rig_path, arguments->output_directory,
-                            arguments->cluster_directory)
+                            arguments->cluster_directory, check_running_cluster)
             .map(print_result);
       });
   for (CLI::App* command : {&check, &generate}) {

@@ -4,6 +4,7 @@
 
 #include "cli/activation_commands.h"
 #include "cli/commands.h"
+#include "client/cluster_client.h"
 #include "client/version_prefix.h"
 #include "config/endpoints.h"
 #include "config/media_versions.h"
@@ -65,12 +66,22 @@ Result<LocalPlayers> load_local_players(const std::filesystem::path& directory) 
   return LocalPlayers{*std::move(config), *std::move(nodes)};
 }
 
+/// Staging also works while the cluster is stopped, and on a player's host, which has no token.
+std::optional<MediaVersion> fetch_active_version(const std::filesystem::path& directory) {
+  const auto config = load_cluster_config(directory);
+  if (!config || config->operator_token.empty()) return std::nullopt;
+  const auto status = ClusterClient(*config).fetch_status();
+  return status ? std::optional(status->media_version) : std::nullopt;
+}
+
 Result<ExitStatus> run_media_stage(const MediaArguments& arguments) {
   const auto local = load_local_players(arguments.cluster_directory);
   if (!local) return tl::unexpected(local.error());
+  StageOptions options = arguments.stage_options;
+  options.active_version = fetch_active_version(arguments.cluster_directory);
   enter_background("cuelock", BackgroundPriority::kLow);
-  const auto result = stage_media(local->config, local->players, arguments.stage_options,
-                                  ProgressBar().make_handler());
+  const auto result =
+      stage_media(local->config, local->players, options, ProgressBar().make_handler());
   if (!result) return tl::unexpected(result.error());
   const auto& [manifest, totals, removed_assets] = *result;
   const std::string version = format_media_version(manifest.compute_version());

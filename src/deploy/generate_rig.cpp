@@ -86,7 +86,7 @@ Result<> check_new_spares(const ClusterConfig& existing, const ClusterConfig& pl
 }  // namespace
 
 Result<RigPlan> generate_rig(const fs::path& rig_path, const fs::path& output_directory,
-                             const fs::path& key_directory) {
+                             const fs::path& key_directory, const DirectoryCheck& check_result) {
   std::optional<ClusterConfig> existing;
   if (!key_directory.empty()) {
     auto config = load_key_source(key_directory);
@@ -110,12 +110,14 @@ Result<RigPlan> generate_rig(const fs::path& rig_path, const fs::path& output_di
     const TemporaryDirectory temporary(directory);
     return initialize_cluster(temporary.get_path(),
                               {.layout = plan->config, .surface_groups = plan->groups})
-        .map([&](const ClusterConfig& complete) {
+        .and_then([&](const ClusterConfig& complete) {
           const DirectorySplitter splitter{*plan, complete, existing ? *existing : complete};
           for (const auto& [name, host] : plan->hosts) {
             splitter.write_host_directory(directory / name, host);
           }
           splitter.write_operator_directory(directory / kOperatorDirectoryName);
+          return existing && check_result ? check_result(directory / kOperatorDirectoryName)
+                                          : Result<>();
         });
   };
   return create_output_directory(output_directory, write_directories).and_then([&] {

@@ -19,6 +19,8 @@ constexpr Duration kQuorumTimeout = 5s;
 /// Exceeds the time for which a failed voter or player is still reported as working.
 constexpr Duration kFailureDetectionDelay = 250ms;
 constexpr Duration kSurfaceTimeout = 2s;
+/// The former host of a moved node is often dead.
+constexpr Duration kFormerHostTimeout = 1s;
 /// A record that a process sent before it ended is reported for at most this many ticks.
 constexpr std::int64_t kRecordLifetimeTicks = 3;
 
@@ -69,8 +71,8 @@ Result<> wait_until_in_service(const ClusterClient& client, const Rig& rig, Node
                     status ? "see its log and `cuelock status`" : status.error().message);
 }
 
-void wait_for_failure_detection() {
-  std::this_thread::sleep_for(kFailureDetectionDelay);
+void wait_for_failure_detection(Duration elapsed) {
+  std::this_thread::sleep_for(kFailureDetectionDelay - elapsed);
 }
 
 Result<NodeStatus> wait_for_majority_without(const ClusterClient& client, const Rig& rig,
@@ -125,6 +127,19 @@ Result<> check_release(const ClusterConfig& config, NodeId endpoint) {
   return make_error("{} runs version {}, and this command is {}",
                     get_endpoint(config, endpoint).name, state->program_version.value_or("0.1.0"),
                     own_version);
+}
+
+Result<> check_moved_nodes(const ClusterConfig& config) {
+  for (const auto& [node, generation, spare] : config.hosts.list_assignments()) {
+    if (get_assigned_endpoint(config, config.hosts, node) == node) continue;
+    const auto state = MaintenanceClient(config, node, kFormerHostTimeout).get_state();
+    if (!state || !state->node || get_host_generation(state->incarnation) != generation) continue;
+    return make_error(
+        "{0} runs on its own host, because a spare named {1} was removed while it ran {0}; stop "
+        "any new {1}, and give it another name in the rig file",
+        config.get_node(node).name, spare);
+  }
+  return {};
 }
 
 Result<> check_tls_files(const ClusterConfig& config, NodeId endpoint, Duration time_ahead) {

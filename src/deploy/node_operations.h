@@ -18,7 +18,7 @@ using ProgressHandler = std::function<void(const std::string&)>;
                                              NodeId node);
 
 /// After this call, a status includes every failure that preceded it.
-void wait_for_failure_detection();
+void wait_for_failure_detection(Duration elapsed = {});
 
 /// Waits until the healthy voters other than `node` are a majority, and returns that status. The
 /// timeout covers an election.
@@ -46,5 +46,9 @@ void wait_for_failure_detection();
 /// Fails if `endpoint` answers with another major or minor version than this command has. Only
 /// releases that share both are known to have one protocol.
 [[nodiscard]] Result<> check_release(const ClusterConfig& config, NodeId endpoint);
+
+/// A node whose spare was removed runs on its own host. Fails if `config` has a new spare of that
+/// name, because each process that starts with it would look for the node there.
+[[nodiscard]] Result<> check_moved_nodes(const ClusterConfig& config);
 
 }  // namespace cuelock

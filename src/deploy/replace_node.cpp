@@ -2,6 +2,7 @@
 
 #include "config/endpoints.h"
 #include "maintenance/maintenance_client.h"
+#include "system/clock.h"
 
 namespace cuelock {
 namespace {
@@ -60,6 +61,32 @@ bool is_sink_connected(const ClusterClient& client, const Rig& rig, VoterSet hea
   return hears_leader && answer_count < healthy_voters.count();
 }
 
+/// The assignment shuts out a healthy voter, so its successor must be able to take over the vote.
+Result<> check_successor(const ClusterConfig& config, NodeId node, NodeId endpoint,
+                         const HostInspection& inspection, VoterSet healthy_voters) {
+  const auto refuse = [&](const std::string& problem) {
+    return make_error("{} is healthy, and {} {}; run `cuelock preflight`",
+                      config.get_node(node).name, get_endpoint(config, endpoint).name, problem);
+  };
+  if (!inspection.disk_error.empty()) return refuse("cannot write: " + inspection.disk_error);
+  for (const LinkMeasurement& link : inspection.links) {
+    const auto peer = config.find_node(link.peer);
+    if (peer && peer != node && config.rig.get_role(*peer) == Role::kVoter &&
+        healthy_voters[peer->value] && link.lost_count == link.sent_count)
+      return refuse("exchanges no datagrams with " + link.peer);
+  }
+  return {};
+}
+
+/// Empty unless `node` is a healthy voter: the probes of a dead one would delay its replacement.
+Result<HostInspection> inspect_successor(const ClusterClient& client, const ClusterConfig& config,
+                                         NodeId node, NodeId endpoint) {
+  if (config.rig.get_role(node) != Role::kVoter) return {};
+  const auto status = client.fetch_status();
+  if (!status || !status->healthy_voters[node.value]) return {};
+  return MaintenanceClient(config, endpoint).inspect_host();
+}
+
 /// The leader appends only the next generation, so repeating the proposal to each new leader
 /// assigns the node at most once.
 /// The first proposal goes straight to `leader`, because the checks age while a leader is sought.
@@ -100,11 +127,18 @@ Result<HostTable> assign_node(const ClusterConfig& config, NodeId node, NodeId e
     return tl::unexpected(result.error());
   if (const auto result = check_release(config, endpoint); !result)
     return make_error("{}; install one package everywhere", result.error().message);
-  // The stage is dark while the sink is replaced, so only check_replaceable waits then.
-  if (node != config.rig.get_sink()) wait_for_failure_detection();
+  const LocalTime start = read_monotonic_clock();
   const ClusterClient client(config);
+  const auto inspection = inspect_successor(client, config, node, endpoint);
+  if (!inspection) return tl::unexpected(inspection.error());
+  // The stage is dark while the sink is replaced, so only check_replaceable waits then.
+  if (node != config.rig.get_sink()) wait_for_failure_detection(read_monotonic_clock() - start);
   const auto status = wait_for_majority_without(client, config.rig, node);
   if (!status) return tl::unexpected(status.error());
+  if (const auto result =
+          check_successor(config, node, endpoint, *inspection, status->healthy_voters);
+      !result)
+    return tl::unexpected(result.error());
   return check_replaceable(client, config.rig, status->healthy_voters, node).and_then([&] {
     return commit_assignment(client, config, assignment, endpoint, status->leader);
   });

@@ -11,8 +11,6 @@ namespace {
 constexpr Duration kStartTimeout = 30s;
 /// The sink needs a moment to notice that the previous command has ended.
 constexpr Duration kLockWaitTimeout = 2s;
-/// The former host of a moved node is often dead.
-constexpr Duration kFormerHostTimeout = 1s;
 
 /// Makes sure that the show does not depend on `node`.
 Result<> ensure_redundancy(const ClusterClient& client, const Rig& rig, NodeId node) {
@@ -49,22 +47,6 @@ Result<> restart_endpoint(const ClusterConfig& config, const ClusterClient& clie
     return make_error("it did not start within {} s; see its log", kStartTimeout / 1s);
   }
   return node ? wait_until_in_service(client, config.rig, *node) : Result<>();
-}
-
-/// A node whose spare was removed runs on its own host. If a new spare has that name, each
-/// restarted process would look for the node there.
-Result<> check_moved_nodes(const ClusterConfig& config) {
-  for (const auto& [node, generation, spare] : config.hosts.list_assignments()) {
-    if (get_assigned_endpoint(config, config.hosts, node) == node) continue;
-    const auto state = MaintenanceClient(config, node, kFormerHostTimeout).get_state();
-    if (!state || !state->node || get_host_generation(state->incarnation) != generation) continue;
-    return make_error(
-        "{0} runs on its own host, because a spare named {1} was removed while it ran {0}; stop "
-        "the "
-        "new {1}, and give it another name in the rig file",
-        config.get_node(node).name, spare);
-  }
-  return {};
 }
 
 Result<> restart_in_order(const ClusterConfig& config, std::vector<NodeId> endpoints,

@@ -31,10 +31,11 @@ class Stager {
         report_progress_(report_progress),
         budget_(config.get_budget_path()) {}
 
-  StageResult stage_version(std::span<const NodeId> players) {
+  StageResult stage_version(std::span<const NodeId> players,
+                            std::optional<MediaVersion> active_version) {
     const auto lock = open_file(config_.directory, O_RDONLY | O_DIRECTORY);
     check_system_call(::flock(lock.get(), LOCK_EX | LOCK_NB), "another process is staging media");
-    read_earlier_versions();
+    read_earlier_versions(active_version);
     assign_asset_ids();
     const MediaVersion version = write_manifest();
     for (const NodeId player : players) install_version(player, version);
@@ -49,21 +50,27 @@ class Stager {
  private:
   /// Each manifest extends the longest earlier one, so an AssetId means one name in all versions.
   /// A copy of that one outlives its version, because a loaded show may still have its ids.
-  void read_earlier_versions() {
+  void read_earlier_versions(std::optional<MediaVersion> active_version) {
     const bool has_copy = fs::exists(versions_directory_ / kManifestFileName);
     if (has_copy) catalogue_ = unwrap_result(read_manifest_file(versions_directory_));
     history_ = unwrap_result(read_version_history(versions_directory_));
     std::vector<Asset> newest;
+    std::vector<Asset> active;
     for (const MediaVersion version : list_media_versions(config_)) {
       auto result = read_version_manifest(config_, version);
       if (!result && has_copy) continue;
       Manifest manifest = unwrap_result(std::move(result));
       newest = manifest.list_assets();
+      if (version == active_version) active = newest;
       history_[version] = {manifest.chunk_table_hash, newest.size()};
       if (newest.size() > catalogue_.assets.size()) catalogue_ = std::move(manifest);
     }
-    for (const auto& [name, frame_count] : newest) {
-      if (frame_count > 0 && !sources_.contains(name)) result_.removed_assets.push_back(name);
+    std::set<std::string> removed_names;
+    for (const auto& assets : {active, newest}) {
+      for (const auto& [name, frame_count] : assets) {
+        if (frame_count > 0 && !sources_.contains(name) && removed_names.insert(name).second)
+          result_.removed_assets.push_back(name);
+      }
     }
   }
 
@@ -187,7 +194,8 @@ Result<StageResult> stage_media(const ClusterConfig& config, std::span<const Nod
     return scan_source_directory(options.source_directory, options.table_path,
                                  config.rig.frame_rate)
         .map([&](SourceFiles sources) {
-          return Stager(config, std::move(sources), report_progress).stage_version(players);
+          return Stager(config, std::move(sources), report_progress)
+              .stage_version(players, options.active_version);
         });
   } catch (const std::runtime_error& error) {
     return make_error("cannot stage {}: {}", options.source_directory.string(), error.what());

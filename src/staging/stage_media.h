@@ -12,12 +12,14 @@ struct StageOptions {
   std::filesystem::path source_directory;
   /// By default assets.csv in `source_directory`, if it exists.
   std::filesystem::path table_path;
+  /// Unset if the cluster has not answered.
+  std::optional<MediaVersion> active_version;
 };
 
 struct StageResult {
   Manifest manifest;
   InstallTotals totals;
-  /// The assets that the previous version has and this one lacks.
+  /// The assets that the last staged or the active version has and this one lacks.
   std::vector<std::string> removed_assets;
 };
 

@@ -49,25 +49,6 @@ def test_edit_of_the_cluster_file_keeps_the_quorum(start_controlled_cluster):
     )
 
 
-@expect_known_bug("removed-assets-ignore-active-version")
-def test_stage_names_the_assets_that_the_active_version_would_lose(start_controlled_cluster):
-    cluster = start_controlled_cluster()
-    active_version = cluster.get_status("voter-0")["media_version"]
-    source_directory = cluster.directory.with_name("source")
-    source_directory.mkdir()
-    (source_directory / "assets.csv").write_text("file,frames,fps\nLogo.mov,60,60\n")
-
-    def stage_logo(content):
-        (source_directory / "Logo.mov").write_text(content * 1000)
-        result = cluster.run_command("media", "stage", source_directory, "--json")
-        return json.loads(result.stdout)["removed_assets"]
-
-    assert "asset-0" in stage_logo("update")
-    removed_assets = stage_logo("correction")
-    assert cluster.get_status("voter-0")["media_version"] == active_version
-    assert_bug_absent("asset-0" in removed_assets, f"removed_assets is {removed_assets}")
-
-
 @expect_known_bug("generate-accepts-removed-spare-name")
 def test_generate_refuses_a_spare_with_the_name_of_a_removed_one(cluster_directory):
     (rig_text,) = list_blocks("Describe the rig", "toml")

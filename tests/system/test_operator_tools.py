@@ -15,6 +15,7 @@ from harness.cluster import BINARY, Cluster, run_cuelock
 from harness.known_bugs import assert_bug_absent, expect_known_bug
 from harness.replacement import (
     get_maintenance_address,
+    get_refusal,
     start_replacement,
     wait_for_maintenance_port,
 )
@@ -141,12 +142,39 @@ def test_second_restart_is_refused_while_one_runs(cluster):
     cluster.run_command("restart", "voter-2")
 
 
+def test_stage_names_the_assets_that_the_active_version_would_lose(start_controlled_cluster):
+    cluster = start_controlled_cluster()
+    active_version = cluster.get_status("voter-0")["media_version"]
+    source_directory = cluster.directory.with_name("source")
+    source_directory.mkdir()
+    (source_directory / "assets.csv").write_text("file,frames,fps\nLogo.mov,60,60\n")
+
+    def stage_logo(content):
+        (source_directory / "Logo.mov").write_text(content * 1000)
+        result = cluster.run_command("media", "stage", source_directory, "--json")
+        return json.loads(result.stdout)["removed_assets"]
+
+    assert "asset-0" in stage_logo("update")
+    removed_assets = stage_logo("correction")
+    assert cluster.get_status("voter-0")["media_version"] == active_version
+    assert "asset-0" in removed_assets
+
+
+def test_healthy_voter_is_not_replaced_by_a_spare_that_is_cut_off(cluster):
+    start_cluster(cluster)
+    spare_host, _ = get_maintenance_address(cluster, "spare-0")
+    with network.cut_both_ways([spare_host], cluster.get_hosts(cluster.nodes)):
+        assert "exchanges no datagrams" in get_refusal(cluster, "voter-0", "spare-0")
+    assert "is idle" not in cluster.get_log_path("voter-0").read_text()
+
+
 @expect_known_bug("failure-during-replace")
 def test_quorum_survives_a_failure_while_a_healthy_voter_is_replaced(cluster):
     start_cluster(cluster)
     leader, replaced_voter, _ = cluster.list_voters_leader_first()
-    spare_host, _ = get_maintenance_address(cluster, "spare-0")
-    with network.cut_both_ways([spare_host], cluster.get_hosts(cluster.nodes)):
+    host, port = get_maintenance_address(cluster, "spare-0")
+    # The spare's own probes succeed, but it does not receive its assignment or the log.
+    with network.drop_packets([f"ip daddr {host} udp dport {{ {port - 1}, {port} }}"]):
         with start_replacement(cluster, replaced_voter, "spare-0") as command:
             log_path = cluster.get_log_path(replaced_voter)
             wait_until(
