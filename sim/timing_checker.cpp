@@ -20,6 +20,12 @@ bool exceeds_restore_limit(const Request& request) {
                        }) >= 4;
 }
 
+LogPosition read_marked_release(Cluster& cluster) {
+  auto& disk = cluster.get_host(cluster.get_rig().get_sink()).get_disk();
+  const auto marker = disk.read_marker().value_or(Marker());
+  return {Term(marker[0]), LogIndex(marker[1])};
+}
+
 }  // namespace
 
 TimingChecker::TimingChecker(Cluster& cluster) : cluster_(cluster), rig_(cluster.get_rig()) {
@@ -108,10 +114,20 @@ void TimingChecker::observe_event(NodeId node, std::string_view name) {
   if (node != rig_.get_sink()) return;
   if (name == "backfill_started") {
     sink_lacks_prefix_ = true;
-    const auto marker = cluster_.get_host(node).get_disk().read_marker().value_or(Marker());
-    restored_release_ = {Term(marker[0]), LogIndex(marker[1])};
+    restored_release_ = read_marked_release(cluster_);
   }
   if (name == "log_backfilled") sink_lacks_prefix_ = false;
+}
+
+bool TimingChecker::can_obtain_release(LogPosition release, NodeId player, GlobalTime start) const {
+  const auto has_release = [&](NodeId node) {
+    auto& host = cluster_.get_host(node);
+    return host.is_running() && host.get_disk().get_synced_log().log.contains(release);
+  };
+  const auto served = served_positions_.find(player);
+  return served == served_positions_.end() || served->second.first >= release ||
+         served->second.second < start || has_release(rig_.get_sink()) ||
+         std::ranges::any_of(cluster_.get_voters(), has_release);
 }
 
 void TimingChecker::observe_sink_start(bool has_marker) {
@@ -120,8 +136,10 @@ void TimingChecker::observe_sink_start(bool has_marker) {
   if (!has_marker) return;
   const auto start = cluster_.get_time();
   // The sink needs one player that has the time and the log from before the restart.
-  const auto is_source = [this, last_tick_time = last_tick_time_](NodeId player) {
-    return get_player_fault_end(player) + kCatchUpTimeout <= last_tick_time;
+  const auto is_source = [this, start, release = read_marked_release(cluster_),
+                          last_tick_time = last_tick_time_](NodeId player) {
+    return get_player_fault_end(player) + kCatchUpTimeout <= last_tick_time &&
+           can_obtain_release(release, player, start);
   };
   cluster_.get_scheduler().schedule_task(kCatchUpTimeout, [this, start, is_source] {
     if (last_presentation_time_ < start &&

@@ -48,6 +48,9 @@ class TimingChecker final : public Observer {
   [[nodiscard]] bool is_steady_source(NodeId source, NodeId node, Duration duration) const;
   /// Whether such a voter has stored the entries that the sink lacks.
   [[nodiscard]] bool can_fetch_from_voter(NodeId node, Duration duration) const;
+  /// False if `player` has answered a fetch after `start` without `release`, and neither the sink's
+  /// disk nor a running voter has that entry.
+  [[nodiscard]] bool can_obtain_release(LogPosition release, NodeId player, GlobalTime start) const;
   /// From when the voters, their disks and the links between them count as free of faults.
   [[nodiscard]] GlobalTime get_voter_recovery_time() const;
 
