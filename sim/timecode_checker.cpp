@@ -113,7 +113,12 @@ void TimecodeChecker::observe_timecode(const TimecodeFrame& frame) {
     }
     source.jitter_end = time + get_lock_duration() + jitter_window;
   }
-  if (time < source.jitter_end) sample.jitter_delay = source.jitter_delay;
+  if (time < source.jitter_end) {
+    sample.jitter_delay = source.jitter_delay;
+    // The trim that ends the allowance needs a leader.
+    if (!cluster_.find_leader())
+      source.jitter_end = std::max(source.jitter_end, time + get_lock_duration());
+  }
   auto& origins = source.origins;
   if (origins.empty() || abs(origin - origins.back()) > 1ms) origins.push_back(origin);
   sample.has_drifted = std::any_of(origins.rbegin() + 1, origins.rend(), [&](ShowTime earlier) {
