@@ -71,6 +71,29 @@ void SinkCommander::make_writes(QueuedCommand& queued, RegisterVersion current_v
   }
 }
 
+void SinkCommander::keep_undated_command(const QueuedCommand& queued) {
+  const auto& command = queued.command;
+  if (command.verb == SinkVerb::kTakeOver) return;
+  std::erase_if(undated_commands_, [&](const UndatedCommand& earlier) {
+    return (earlier.verb == command.verb && earlier.player == command.player) ||
+           (earlier.verb == SinkVerb::kMute && command.verb == SinkVerb::kRestore);
+  });
+  undated_commands_.push_back({command.verb, command.player, queued.arrival, clock_.get_bound()});
+}
+
+void SinkCommander::write_undated_commands(RegisterVersion current_version) {
+  for (const auto& [verb, player, arrival, bound] : std::exchange(undated_commands_, {})) {
+    auto version = current_version;
+    // A restore must end neither the mute of a new era nor a later one under the previous sink.
+    if (verb == SinkVerb::kRestore) {
+      if (bound.era != version.era) continue;
+      version.sink_generation = bound.sink_generation;
+    }
+    registers_.merge_writes(writer_.make_writes(verb, player, arrival, version));
+  }
+  send_registers();
+}
+
 void SinkCommander::receive_reply(Incarnation sink, const SinkCommandReply& reply) {
   if (!queue_.empty() && reply.sender == context_.incarnation &&
       reply.sequence == queue_.front().command.sequence &&
@@ -128,21 +151,16 @@ void SinkCommander::acknowledge_synced_commands() {
 
 void SinkCommander::poll(const LateMutePolicy& decide_late_mute, LogIndex commit_index) {
   acknowledge_synced_commands();
-  if (queue_.empty() && !undated_mute_) return;
+  if (queue_.empty() && undated_commands_.empty()) return;
   if (const auto version = find_version(context_.now)) {
-    if (const auto arrival = std::exchange(undated_mute_, {})) {
-      registers_.merge_writes(writer_.make_writes(SinkVerb::kMute, {}, *arrival, *version));
-      send_registers();
-    }
+    if (!undated_commands_.empty()) write_undated_commands(*version);
     for (auto& queued : queue_) {
       if (queued.command.writes.empty()) make_writes(queued, *version);
     }
   }
   while (!queue_.empty() && context_.check_deadline(queue_.front().deadline)) {
-    if (const auto& queued = queue_.front(); queued.attempt && queued.command.writes.empty()) {
-      if (queued.command.verb == SinkVerb::kMute) undated_mute_ = queued.arrival;
-      if (queued.command.verb == SinkVerb::kRestore) undated_mute_.reset();
-    }
+    if (const auto& queued = queue_.front(); queued.attempt && queued.command.writes.empty())
+      keep_undated_command(queued);
     finish_command({ReplyStatus::kUnconfirmed});
   }
   if (!queue_.empty() && !queue_.front().command.writes.empty() &&

@@ -59,6 +59,15 @@ class SinkCommander {
     int send_count = 0;
   };
 
+  /// An operator's command that timed out before this voter had the show time.
+  struct UndatedCommand {
+    SinkVerb verb = SinkVerb::kMute;
+    NodeId player;
+    Arrival arrival;
+    /// What this voter knew of the clock at the timeout.
+    ClockBound bound;
+  };
+
   /// At `probe_time`, the show time was at most `version`, and within `round_trip` of it.
   struct CoarseTime {
     RegisterVersion version;
@@ -70,6 +79,8 @@ class SinkCommander {
   void drop_overridden_mutes(Arrival restore);
   void enqueue_command(QueuedCommand queued);
   void make_writes(QueuedCommand& queued, RegisterVersion current_version);
+  void keep_undated_command(const QueuedCommand& queued);
+  void write_undated_commands(RegisterVersion current_version);
   void acknowledge_synced_commands();
   void send_queued_commands(const LateMutePolicy& decide_late_mute, LogIndex commit_index);
   void finish_command(Reply reply);
@@ -84,8 +95,8 @@ class SinkCommander {
   /// In effect on the sink. Each is acknowledged once this voter's disk has it too.
   std::vector<QueuedCommand> unsynced_commands_;
   CoarseTime coarse_time_;
-  /// An operator's mute that timed out before this voter had the show time.
-  std::optional<Arrival> undated_mute_;
+  /// In the order of their arrival.
+  std::vector<UndatedCommand> undated_commands_;
   std::int64_t command_count_ = 0;
   LocalTime next_send_time_ = kDistantPast;
   LocalTime next_replication_time_ = kDistantPast;
