@@ -77,7 +77,8 @@ void Host::create_node() {
     }
     case Role::kPlayer:
       process_->node = std::make_unique<Player>(
-          context, media_, media_, random_.draw_integer(0, 3) * rig_.get_render_window() / 6);
+          context, media_, media_, random_.draw_integer(0, 3) * rig_.get_render_window() / 6,
+          &disk_);
       break;
   }
 }

@@ -129,6 +129,15 @@ std::string format_message(const LevelCopyReply& reply) {
   return fmt::format("LevelCopyReply sequence={}", reply.sequence);
 }
 
+std::string format_message(const ReadmissionQuery& query) {
+  return fmt::format("ReadmissionQuery index={}", query.position.index.value);
+}
+
+std::string format_message(const ReadmissionReport& report) {
+  return fmt::format("ReadmissionReport readmitted={} admitted={}", report.is_readmitted,
+                     report.is_admitted);
+}
+
 std::string format_message(const TimecodeReport& report) {
   const auto& [source, rank, timecode, rolling] = report.reading;
   return fmt::format("TimecodeReport {} rank={} {} rolling={}", source, rank,

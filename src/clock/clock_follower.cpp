@@ -19,10 +19,26 @@ constexpr int kMaxSettlingSampleCount = 50;
 constexpr Duration kMaxVoterClockError = 80ms;
 constexpr Duration kAccurateSampleTimeout = 1s;
 
+Marker encode_marker(const ClockBound& bound) {
+  return {static_cast<std::uint64_t>(bound.sink_generation),
+          static_cast<std::uint64_t>(bound.era.time_since_epoch().count()),
+          static_cast<std::uint64_t>(bound.presented_time.time_since_epoch().count())};
+}
+
+ClockBound decode_marker(const Marker& marker) {
+  return {.era = ShowTime(Duration(marker[1])),
+          .sink_generation = static_cast<std::int64_t>(marker[0]),
+          .presented_time = ShowTime(Duration(marker[2]))};
+}
+
 }  // namespace
 
-ClockFollower::ClockFollower(NodeContext& context, ClockBound stored_bound)
-    : context_(context), bound_(stored_bound), last_sink_reply_time_(context.now) {}
+ClockFollower::ClockFollower(NodeContext& context, ClockBound stored_bound,
+                             MarkerStore* marker_store)
+    : context_(context),
+      bound_(stored_bound),
+      marker_store_(marker_store),
+      last_sink_reply_time_(context.now) {}
 
 void ClockFollower::answer_probe(const Origin& origin, const ClockProbe& probe, Standing standing,
                                  bool recovery_forced) {
@@ -37,6 +53,9 @@ void ClockFollower::answer_probe(const Origin& origin, const ClockProbe& probe, 
     reply.received_at = estimate_->to_show_time(origin.arrival);
     reply.sent_at = estimate_->to_show_time(context_.now);
     reply.error = estimate_->get_error(context_.now);
+  } else if (marker_store_ != nullptr) {
+    if (const auto marker = marker_store_->read_marker())
+      reply.marked_bound = decode_marker(*marker);
   }
   context_.send_message(origin.node, reply);
   // The sink probes only while it restarts, and its clock may then step.
@@ -109,6 +128,7 @@ void ClockFollower::merge_bound(const ClockBound& bound) {
 void ClockFollower::poll() {
   if (estimate_)
     renew_clock_bound(bound_, estimate_->to_show_time(context_.now), context_.wall_time);
+  if (estimate_ && marker_store_ != nullptr) marker_store_->write_marker(encode_marker(bound_));
   const bool settling = settling_sample_count_.has_value();
   auto interval = settling ? kSettlingProbeInterval : kProbeInterval;
   if (!estimate_ && context_.now - last_sink_reply_time_ > kProbeInterval)

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "clock/clock_estimator.h"
+#include "model/disk.h"
 #include "model/node.h"
 
 namespace cuelock {
@@ -11,7 +12,8 @@ namespace cuelock {
 /// unreachable, and holds its rate without either.
 class ClockFollower {
  public:
-  ClockFollower(NodeContext& context, ClockBound stored_bound);
+  /// A player has no disk, and keeps the era and the last presented tick in `marker_store`.
+  ClockFollower(NodeContext& context, ClockBound stored_bound, MarkerStore* marker_store = nullptr);
 
   void answer_probe(const Origin& origin, const ClockProbe& probe,
                     Standing standing = Standing::kEmpty, bool recovery_forced = false);
@@ -47,6 +49,7 @@ class ClockFollower {
 
   NodeContext& context_;
   ClockBound bound_;
+  MarkerStore* marker_store_;
   std::optional<ClockEstimator> estimate_;
   /// Present while probes are frequent: the consecutive round trips that confirmed the estimate.
   std::optional<int> settling_sample_count_ = 0;

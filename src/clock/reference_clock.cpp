@@ -16,12 +16,14 @@ constexpr Duration kCollectionTime = 100ms;
 constexpr int kCollectionProbeCount = 4;
 /// After this time an unusable sample is discarded.
 constexpr Duration kMaxCollectionTime = 1s;
-/// How long a sink with an unconfirmed marker waits for voters that start together with it.
+/// How long a sink with an unconfirmed marker waits for nodes that start together with it.
 constexpr Duration kMarkerConfirmationTimeout = 500ms;
 /// A voter stores its bound once a second, and probes the sink four times a second.
 constexpr Duration kMaxStoredBoundAge = 1300ms;
 /// A clock that is further below the highest limit has missed a later era.
 constexpr Duration kMaxLimitLead = 20s;
+/// A clock that is further before a presented tick has followed a sink with a stale marker.
+constexpr Duration kMaxPresentedLead = 100ms;
 
 }  // namespace
 
@@ -75,6 +77,10 @@ void ReferenceClock::receive_bound(NodeId sender, const ClockReply& reply) {
     best_sample_.reset();
     extrapolated_offsets_.clear();
   }
+  if (reply.marked_bound && (!player_bound_ || proves_marker_stale(*reply.marked_bound)))
+    player_bound_ = reply.marked_bound;
+  if (reply.bound.sink_generation >= get_host_generation(context_.incarnation))
+    highest_presented_time_ = std::max(highest_presented_time_, reply.bound.presented_time);
   highest_limit_ = std::max(highest_limit_, reply.bound.limit);
   bound_.merge_bound(reply.bound);
 }
@@ -164,7 +170,10 @@ bool ReferenceClock::proves_marker_stale(const ClockBound& bound) const {
 }
 
 void ReferenceClock::discard_stale_marker() {
-  if (!proves_marker_stale(bound_) || !is_collection_complete()) return;
+  // A player's marker may be from an era that never reached the voters, so they take precedence.
+  const bool is_stale = proves_marker_stale(bound_) || (!is_marker_confirmed() && player_bound_ &&
+                                                        proves_marker_stale(*player_bound_));
+  if (!is_stale || !is_collection_complete()) return;
   context_.record_event("stale_marker_discarded");
   marked_time_.reset();
 }
@@ -218,8 +227,8 @@ bool ReferenceClock::is_marker_confirmed() const {
 bool ReferenceClock::may_trust_marker() {
   if (!marked_time_) return false;
   if (is_marker_confirmed()) return true;
-  // Without a voter, a former host with its old disk looks exactly like a current one.
-  return voters_with_bound_.any() &&
+  // Without a witness, a former host with its old disk looks exactly like a current one.
+  return (voters_with_bound_.any() || player_bound_) &&
          context_.check_deadline(first_reply_time_ + kMarkerConfirmationTimeout);
 }
 
@@ -228,7 +237,8 @@ std::optional<ShowTime> ReferenceClock::choose_start_time() {
     return std::nullopt;
   // A sink can move its followers to an earlier time, but it cannot lower their limit.
   if (!marked_time_ && best_sample_ &&
-      best_sample_->to_show_time(context_.now) + kMaxLimitLead < bound_.limit) {
+      best_sample_->to_show_time(context_.now) <
+          std::max(bound_.limit - kMaxLimitLead, highest_presented_time_ - kMaxPresentedLead)) {
     best_sample_.reset();
   }
   if (best_sample_)

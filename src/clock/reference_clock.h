@@ -74,6 +74,8 @@ class ReferenceClock {
   ClockBound bound_;
   /// Of any era. A node that has missed the latest one may have been the last to store a limit.
   ShowTime highest_limit_;
+  /// Of any era of this host's sinks. A stale marker starts an era before it.
+  ShowTime highest_presented_time_;
   ShowTime stored_limit_;
   std::optional<ShowTime> marked_time_;
 
@@ -98,6 +100,8 @@ class ReferenceClock {
   std::map<NodeId, Duration> extrapolated_offsets_;
   Supporters answered_voters_;
   VoterSet voters_with_bound_;
+  /// A `ClockReply::marked_bound`: one that proves the marker stale, if any does.
+  std::optional<ClockBound> player_bound_;
   bool recovery_forced_ = false;
   LocalTime first_reply_time_ = kDistantFuture;
   std::int64_t collection_probe_count_ = 0;

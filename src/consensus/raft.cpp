@@ -38,6 +38,12 @@ void Raft::receive_message(const Origin& origin, const Message& message) {
                    if (handover.term != store_.get_term()) return;
                    role_.emplace<Candidate>(context_, store_).start_vote(QuorumRule::kOrdinary);
                  },
+                 [&](const ReadmissionQuery& query) {
+                   if (!get_leader()) marker_verifier_.answer_query(origin, query);
+                 },
+                 [&](const ReadmissionReport& report) {
+                   marker_verifier_.receive_report(origin.node, report);
+                 },
                  [](const auto&) {},
              },
              message);
@@ -125,6 +131,7 @@ void Raft::poll(bool may_campaign, const RecoveryPermission& permission) {
       store_.get_hard_state().voted_for != Incarnation())
     timer_.restart();
   store_.poll();
+  if (!get_leader()) marker_verifier_.poll(may_campaign && permission.sink_term.has_value());
   if (!is_leader()) poll_election(may_campaign, permission);
   if (auto* leader = std::get_if<Leader>(&role_)) poll_leader(*leader);
   if (const auto* follower = std::get_if<Follower>(&role_))

@@ -6,6 +6,7 @@
 #include "consensus/candidate.h"
 #include "consensus/election_timer.h"
 #include "consensus/leader.h"
+#include "consensus/marker_verifier.h"
 
 namespace cuelock {
 
@@ -38,6 +39,13 @@ class Raft {
   /// The last values from the leader; meaningful only while there is one.
   [[nodiscard]] const LeaderNotice& get_notice() const { return notice_; }
   [[nodiscard]] VoterSet get_healthy_voters() const { return healthy_voters_; }
+  /// How far the sink may trust this voter's clock bound. The sink must start before distrusted
+  /// voters can confirm each other.
+  [[nodiscard]] Standing get_clock_standing() const {
+    return store_.get_distrusted_position() && marker_verifier_.has_witness_majority()
+               ? Standing::kAdmitted
+               : store_.get_standing();
+  }
 
  private:
   struct Follower {
@@ -67,6 +75,7 @@ class Raft {
   NodeContext& context_;
   VoterStore& store_;
   ElectionTimer timer_;
+  MarkerVerifier marker_verifier_{context_, store_};
   std::variant<Follower, Candidate, Leader> role_;
   LogIndex commit_index_;
   LeaderNotice notice_;

@@ -7,6 +7,9 @@ namespace {
 constexpr Marker kRollbackMarker{1, 0, 0};
 /// The integer of the marker that `distrust_marker` sets to 1.
 constexpr std::size_t kDistrustIndex = 3;
+/// The distrusted position, or 0 until a process has started with that marker.
+constexpr std::size_t kTermIndex = 4;
+constexpr std::size_t kLogIndexIndex = 5;
 
 std::optional<WriteAheadLog::MarkedTail> read_marked_tail(Disk& disk) {
   const auto marker = disk.read_marker();
@@ -28,7 +31,9 @@ VoterStore::VoterStore(NodeContext& context, Disk& disk)
   if (matches_marker && disk.read_marker().value()[kDistrustIndex] == 0) return;
   context_.record_event("voter_recovering");
   if (matches_marker) {
-    disk_.write_marker(std::nullopt);
+    const auto marker = disk.read_marker().value();
+    const LogPosition position{Term(marker[kTermIndex]), LogIndex(marker[kLogIndexIndex])};
+    distrusted_position_ = position == LogPosition() ? get_log().get_last_position() : position;
   } else if (marked) {
     // The disk is behind the marker, or was written elsewhere and may have been rolled back there.
     context_.record_event("disk_rollback_detected");
@@ -44,18 +49,26 @@ void VoterStore::distrust_marker(Disk& disk) {
   disk.write_marker(marker);
 }
 
+void VoterStore::resolve_distrust(bool is_marker_current) {
+  context_.record_event(is_marker_current ? "voter_marker_confirmed" : "voter_marker_discarded");
+  distrusted_position_.reset();
+  if (!is_marker_current) return disk_.write_marker(std::nullopt);
+  standing_ = Standing::kAdmitted;
+  update_marker();
+}
+
 bool VoterStore::is_vote_durable() const {
   const auto& durable = get_durable().hard_state;
   return durable.term == get_term() && durable.voted_for == get_hard_state().voted_for;
 }
 
 void VoterStore::poll() {
-  if (finish_write() && standing_ == Standing::kAdmitted) write_marker();
+  if (finish_write()) update_marker();
 }
 
 void VoterStore::start_write() {
   if (!is_write_due()) return;
-  if (standing_ == Standing::kAdmitted) write_marker();
+  update_marker();
   WriteAheadLog::start_write();
 }
 
@@ -66,12 +79,20 @@ void VoterStore::complete_readmission(LogIndex readmit_index) {
   if (!get_durable().hard_state.complete || get_durable().last_index < readmit_index) return;
   context_.record_event("voter_readmitted");
   standing_ = Standing::kAdmitted;
-  write_marker();
+  distrusted_position_.reset();
+  update_marker();
 }
 
-void VoterStore::write_marker() {
-  disk_.write_marker(Marker{get_durable().tail.packed_address, get_durable().tail.hash,
-                            context_.incarnation.value});
+void VoterStore::update_marker() {
+  if (standing_ != Standing::kAdmitted && !distrusted_position_) return;
+  Marker marker{get_durable().tail.packed_address, get_durable().tail.hash,
+                context_.incarnation.value};
+  if (distrusted_position_) {
+    marker[kDistrustIndex] = 1;
+    marker[kTermIndex] = distrusted_position_->term.value;
+    marker[kLogIndexIndex] = distrusted_position_->index.value;
+  }
+  disk_.write_marker(marker);
 }
 
 }  // namespace cuelock

@@ -13,7 +13,7 @@ class VoterStore : private WriteAheadLog {
  public:
   VoterStore(NodeContext& context, Disk& disk);
 
-  /// Makes the next process treat a matching marker as missing, because the voter may have run on
+  /// Makes the next process unverified until `resolve_distrust`, because the voter may have run on
   /// another host since. A marker that does not match remains evidence of a rollback.
   static void distrust_marker(Disk& disk);
 
@@ -25,6 +25,12 @@ class VoterStore : private WriteAheadLog {
   using WriteAheadLog::merge_slice;
 
   [[nodiscard]] Standing get_standing() const { return standing_; }
+  /// Set while the disk matches a distrusted marker: the end of the log when it was last trusted.
+  [[nodiscard]] std::optional<LogPosition> get_distrusted_position() const {
+    return distrusted_position_;
+  }
+  /// Admits the voter, or removes the marker. Requires `get_distrusted_position()`.
+  void resolve_distrust(bool is_marker_current);
   [[nodiscard]] Term get_term() const { return get_hard_state().term; }
   /// True once the current term and vote are synced.
   [[nodiscard]] bool is_vote_durable() const;
@@ -37,11 +43,13 @@ class VoterStore : private WriteAheadLog {
   void complete_readmission(LogIndex readmit_index);
 
  private:
-  void write_marker();
+  /// Does nothing unless the marker matched at the start or the voter has been readmitted.
+  void update_marker();
 
   NodeContext& context_;
   Disk& disk_;
   Standing standing_ = Standing::kAdmitted;
+  std::optional<LogPosition> distrusted_position_;
 };
 
 }  // namespace cuelock

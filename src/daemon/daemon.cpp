@@ -80,7 +80,7 @@ class IdleNode final : public Node {
   NodeContext& context_;
 };
 
-Result<> run_role(const LocalEndpoint& endpoint, EventLoop& loop) {
+Result<> run_role(const LocalEndpoint& endpoint, EventLoop& loop, bool& needs_stored_log) {
   const ClusterConfig& config = endpoint.config;
   if (!endpoint.node) {
     spdlog::info("this host is idle until `cuelock replace` assigns a node to it");
@@ -103,7 +103,7 @@ Result<> run_role(const LocalEndpoint& endpoint, EventLoop& loop) {
   if (node.role == Role::kVoter) {
     run_voter(config, node, loop);
   } else if (node.role == Role::kSink) {
-    run_sink(config, node, loop);
+    run_sink(config, node, loop, needs_stored_log);
   } else if (auto result = run_player(config, node.id, endpoint.resolver, loop, decode_cpu_time);
              !result) {
     return result;
@@ -128,6 +128,7 @@ Result<StopReason> run_endpoint(ClusterConfig config, const NodeConfig& endpoint
     if (termination.wait_for(kIdlePollInterval)) return StopReason::kSignal;
   }
   const auto cores = list_allowed_cores();
+  bool needs_stored_log = false;
   while (!termination.wait_for(0s)) {
     const ClusterConfig current = config;
     auto node = find_assigned_node(current, current.hosts, endpoint.id);
@@ -139,7 +140,8 @@ Result<StopReason> run_endpoint(ClusterConfig config, const NodeConfig& endpoint
     }
     const LocalEndpoint local{current, endpoint, resolver, node};
     EventLoop loop(local, termination);
-    if (const auto result = run_role(local, loop); !result) return tl::unexpected(result.error());
+    if (const auto result = run_role(local, loop, needs_stored_log); !result)
+      return tl::unexpected(result.error());
     set_thread_priority(Priority::kNormal);
     set_thread_cores(cores);
     if (loop.get_maintenance().is_restart_requested()) return StopReason::kRestartRequest;

@@ -8,7 +8,9 @@ namespace cuelock {
 void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop);
 
 /// Runs the sink with its disk, its frame log and its HTTP server until `loop` ends.
-void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop);
+/// `needs_stored_log` tells the next call to wait for the disk, however long a read takes.
+void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop,
+              bool& needs_stored_log);
 
 /// Runs a player with its media until `loop` ends. Adds the CPU time of decoding to
 /// `decode_cpu_time`.

@@ -2,6 +2,7 @@
 #include "daemon/roles.h"
 #include "media/simulated_renderer.h"
 #include "player/player.h"
+#include "runtime/marker_file.h"
 #include "runtime/scheduling.h"
 #include "system/clock.h"
 #include "transfer/media_supervisor.h"
@@ -57,7 +58,8 @@ Result<> run_player(const ClusterConfig& config, NodeId id, const EndpointResolv
                              loop.make_waker());
   MediaCache media(library, supervisor.make_cache_callbacks());
 
-  Player player(loop.get_context(), media, renderer, get_render_offset(config, id));
+  MarkerFile marker(get_player_marker_path(config, config.get_node(id)));
+  Player player(loop.get_context(), media, renderer, get_render_offset(config, id), &marker);
   loop.run_steps(player, [&] {
     media.begin_poll(loop.get_context().now);
     player.poll();

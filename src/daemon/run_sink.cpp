@@ -10,6 +10,11 @@
 namespace cuelock {
 namespace {
 
+/// For one segment of the cue log.
+constexpr Duration kLogReadTimeout = 1s;
+/// A sink that no other node has served by then returns to its own log, once that is readable.
+constexpr Duration kLogFetchTimeout = 3s;
+
 /// Converts `presented_at` from the sink's local time to the frame log's CLOCK_MONOTONIC.
 class SlewedTimeRecorder final : public TickRecorder {
  public:
@@ -42,8 +47,13 @@ void log_misses(const std::vector<CueMiss>& misses, const Rig& rig) {
 
 }  // namespace
 
-void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop) {
+void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop,
+              bool& needs_stored_log) {
   FileDisk disk(node.data_directory, node.marker_path, loop.make_waker());
+  // With its marker, the sink can fetch the log from the other nodes.
+  if (!std::exchange(needs_stored_log, false) && disk.read_marker())
+    disk.set_read_timeout(kLogReadTimeout);
+  const auto start_time = read_monotonic_clock();
   FrameLogWriter frame_log(node.data_directory, config.frame_log_budget_bytes);
   SlewedTimeRecorder recorder(frame_log);
   Sink sink(loop.get_context(), disk, recorder);
@@ -61,7 +71,14 @@ void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& lo
       replies.push_back({id, sink.submit_command(verb, player, arrival)});
     }
     sink.poll();
-    if (sink.needs_restart()) loop.end_incarnation();
+    if (disk.has_read_timed_out()) {
+      if (sink.is_presenting() && sink.can_supply_release()) {
+        disk.replace_unread_log();
+      } else if (!sink.is_presenting() && loop.get_context().now - start_time > kLogFetchTimeout) {
+        needs_stored_log = disk.has_overdue_read_ended();
+      }
+    }
+    if (sink.needs_restart() || needs_stored_log) loop.end_incarnation();
     log_misses(sink.take_new_misses(), config.rig);
     if (!sink.is_storing_command()) hub.deliver_replies(std::exchange(replies, {}));
     if (input.status_requested) hub.deliver_status(sink.get_status());

@@ -60,8 +60,17 @@ struct LogWrite {
 /// of the process, is lost in a reboot, and is never rolled back with the disk.
 using Marker = std::array<std::uint64_t, 6>;
 
+class MarkerStore {
+ public:
+  virtual ~MarkerStore() = default;
+
+  [[nodiscard]] virtual std::optional<Marker> read_marker() = 0;
+  /// Replaces or removes the marker, atomically with respect to a kill of the process.
+  virtual void write_marker(const std::optional<Marker>& marker) = 0;
+};
+
 /// The log segments, the marker and the spilled history of a voter or the sink.
-class Disk : public SegmentReader {
+class Disk : public SegmentReader, public MarkerStore {
  public:
   enum class WriteState : std::uint8_t { kSynced, kInProgress, kFailed };
 
@@ -74,10 +83,6 @@ class Disk : public SegmentReader {
   /// The state of the last write; kSynced before the first. After kFailed, the next write must
   /// have the same address. After a failed read it stays kFailed, and no write has an effect.
   [[nodiscard]] virtual WriteState get_write_state() const = 0;
-
-  [[nodiscard]] virtual std::optional<Marker> read_marker() = 0;
-  /// Replaces or removes the marker, atomically with respect to a kill of the process.
-  virtual void write_marker(const std::optional<Marker>& marker) = 0;
 
   [[nodiscard]] virtual PageStore& get_page_store() = 0;
 };

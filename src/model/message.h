@@ -119,6 +119,20 @@ struct Handover {
   Term term;
 };
 
+/// From a voter that may have run on another host since its log ended at `position`.
+struct ReadmissionQuery {
+  LogPosition position;
+};
+
+/// A voter whose own disk has no matching marker answers only if `is_readmitted`.
+struct ReadmissionReport {
+  Incarnation query_sender;
+  /// The log has a Readmit entry after `position` for another process of the query's sender.
+  bool is_readmitted = false;
+  /// If false, this voter may have run on another host too.
+  bool is_admitted = false;
+};
+
 /// Requests for the leader to stamp. There is no reply: the sender reads the outcomes in its log.
 struct ForwardedRequests {
   ShowFrame received_frame;
@@ -337,6 +351,8 @@ struct ClockReply {
   bool recovery_forced = false;
   /// The result of `extrapolate_era` for `bound`.
   std::optional<ShowTime> extrapolated_time;
+  /// From a player without the time: the era and the last tick that its previous process knew of.
+  std::optional<ClockBound> marked_bound;
 };
 
 using Message =
@@ -344,6 +360,7 @@ using Message =
                  ReleaseRequest, ReleaseReport, SinkStatus, FeedUpdate, FetchRequest, FrameRecord,
                  PlayerReport, Tally, RecordRequest, ClockProbe, ClockReply, Snapshot, MediaReport,
                  TimecodeReport, OutputReport, SinkCommand, SinkCommandReply, RelayedRelease,
-                 RegisterUpdate, RetryQuery, RetryReport, LevelCopy, LevelCopyReply>;
+                 RegisterUpdate, RetryQuery, RetryReport, LevelCopy, LevelCopyReply,
+                 ReadmissionQuery, ReadmissionReport>;
 
 }  // namespace cuelock

@@ -25,12 +25,13 @@ constexpr Duration kStartupReportInterval = 20ms;
 
 }  // namespace
 
-Player::Player(NodeContext& context, MediaSource& media, Renderer& renderer, Duration render_offset)
+Player::Player(NodeContext& context, MediaSource& media, Renderer& renderer, Duration render_offset,
+               MarkerStore* marker_store)
     : context_(context),
       media_(media),
       renderer_(renderer),
       render_offset_(render_offset),
-      clock_(context, {}),
+      clock_(context, {}, marker_store),
       feed_(context, {}),
       log_(feed_.get_log()),
       timeline_(context, log_, feed_.get_snapshots()) {}

@@ -14,7 +14,8 @@ namespace cuelock {
 class Player final : public Node {
  public:
   /// Each frame is rendered `render_offset` after its render start, at most half a render window.
-  Player(NodeContext& context, MediaSource& media, Renderer& renderer, Duration render_offset = {});
+  Player(NodeContext& context, MediaSource& media, Renderer& renderer, Duration render_offset = {},
+         MarkerStore* marker_store = nullptr);
 
   void receive_message(const Origin& origin, const Message& message) override;
   void poll() override;

@@ -37,13 +37,38 @@ FileDisk::~FileDisk() {
   writer_.join();
 }
 
+Result<std::optional<Segment>> FileDisk::read_with_timeout(SegmentNumber minimum) const {
+  if (!read_timeout_) return directory_.read_next_segment(minimum);
+  // The thread may never end, so it refers to no member.
+  std::packaged_task task(
+      [directory = directory_, minimum] { return directory.read_next_segment(minimum); });
+  auto result = task.get_future();
+  std::thread(std::move(task)).detach();
+  if (result.wait_for(*read_timeout_) == std::future_status::ready) return result.get();
+  overdue_read_ = std::move(result);
+  return make_error("cannot read {} within {} ms", directory_.get_path(minimum).string(),
+                    *read_timeout_ / 1ms);
+}
+
+bool FileDisk::has_overdue_read_ended() const {
+  return overdue_read_.wait_for(0s) == std::future_status::ready;
+}
+
+void FileDisk::replace_unread_log() {
+  CUELOCK_INVARIANT(has_read_timed_out());
+  overdue_read_ = {};
+  has_read_failed_ = false;
+  replaces_log_ = true;
+}
+
 Result<std::optional<Segment>> FileDisk::read_next_segment(SegmentNumber minimum) const {
-  auto segment = directory_.read_next_segment(minimum);
+  auto segment = read_with_timeout(minimum);
   if (segment) return segment;
   failure_message_ = segment.error().message;
   has_read_failed_ = true;
   state_ = WriteState::kFailed;
-  spdlog::error("{}; this process leaves the cue log unchanged", failure_message_);
+  spdlog::error("{}; this process leaves the cue log unchanged{}", failure_message_,
+                has_read_timed_out() ? " until it has fetched every entry" : "");
   return segment;
 }
 
@@ -91,9 +116,11 @@ void FileDisk::perform_write(const LogWrite& write) {
   const auto number = write.address.segment;
   const bool is_new_segment = !segments_ || segments_->current_number != number;
   try {
+    if (replaces_log_) directory_.orphan_segments_from(0);
+    replaces_log_ = false;
     if (is_new_segment) select_segment(number);
     segments_->current.write_blocks(write.address.offset, write.blocks);
-    if (write.orphans_later_segments) directory_.orphan_segments_after(number);
+    if (write.orphans_later_segments) directory_.orphan_segments_from(number + 1);
     may_extend_ = true;
     state_ = WriteState::kSynced;
   } catch (const std::system_error& error) {

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <filesystem>
 #include <functional>
+#include <future>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -32,6 +33,16 @@ class FileDisk final : public Disk {
   /// Finishes the write and the compactions in progress.
   ~FileDisk() override;
 
+  /// A later read of a segment fails if it takes longer than `timeout`.
+  void set_read_timeout(Duration timeout) { read_timeout_ = timeout; }
+  /// True from such a failure until `replace_unread_log`.
+  [[nodiscard]] bool has_read_timed_out() const { return overdue_read_.valid(); }
+  /// Requires `has_read_timed_out()`.
+  [[nodiscard]] bool has_overdue_read_ended() const;
+  /// Enables writes again. The next one sets every segment aside and starts a new log. Requires
+  /// `has_read_timed_out()`.
+  void replace_unread_log();
+
   /// An error disables all writes, which could overwrite records that are intact.
   [[nodiscard]] Result<std::optional<Segment>> read_next_segment(
       SegmentNumber minimum) const override;
@@ -57,6 +68,7 @@ class FileDisk final : public Disk {
     }
   };
 
+  [[nodiscard]] Result<std::optional<Segment>> read_with_timeout(SegmentNumber minimum) const;
   void run_writer();
   void perform_write(const LogWrite& write);
   void select_segment(SegmentNumber number);
@@ -74,6 +86,9 @@ class FileDisk final : public Disk {
   /// Written before the state becomes kFailed.
   mutable std::string failure_message_;
   mutable bool has_read_failed_ = false;
+  std::optional<Duration> read_timeout_;
+  mutable std::future<Result<std::optional<Segment>>> overdue_read_;
+  std::atomic<bool> replaces_log_ = false;
 
   // Used only by the writer thread.
   /// Null until the first write identifies the current segment.

@@ -1,5 +1,7 @@
 #include "runtime/local_cluster.h"
 
+#include "runtime/marker_file.h"
+
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
@@ -141,7 +143,8 @@ std::filesystem::path LocalCluster::get_log_path(NodeId node) const {
 
 void LocalCluster::remove_markers() const {
   for (const NodeConfig& node : config_.nodes) {
-    if (!node.marker_path.empty()) std::filesystem::remove(node.marker_path);
+    std::filesystem::remove(node.role == Role::kPlayer ? get_player_marker_path(config_, node)
+                                                       : node.marker_path);
   }
   std::filesystem::remove(config_.get_budget_path());
 }

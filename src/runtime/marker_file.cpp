@@ -60,7 +60,7 @@ MarkerFile::MarkerFile(const std::filesystem::path& path)
   }
 }
 
-std::optional<Marker> MarkerFile::read_marker() const {
+std::optional<Marker> MarkerFile::read_marker() {
   const std::uint64_t slot = content_->active_slot;
   if (slot >= kNoSlot) return std::nullopt;
   return content_->slots[slot];
@@ -70,6 +70,12 @@ void MarkerFile::write_marker(const std::optional<Marker>& marker) {
   const std::uint64_t inactive_slot = content_->active_slot == 0 ? 1 : 0;
   if (marker) content_->slots[inactive_slot] = *marker;
   content_->active_slot = marker ? inactive_slot : kNoSlot;
+}
+
+std::filesystem::path get_player_marker_path(const ClusterConfig& config,
+                                             const NodeConfig& player) {
+  return config.get_marker_path(
+      fmt::format("{}-{}-{}", player.name, player.host, player.cluster_port));
 }
 
 bool has_changed_since_log_write(const std::filesystem::path& path,
@@ -91,7 +97,7 @@ void migrate_marker(const std::filesystem::path& old_directory, const std::files
   const auto old_path = old_directory / path.filename();
   if (old_path == path || !std::filesystem::exists(old_path)) return;
   // A node runs only after this removal, so an old file is never older than the one at `path`.
-  const MarkerFile old_file(old_path);
+  MarkerFile old_file(old_path);
   MarkerFile(path).write_marker(old_file.read_marker());
   std::filesystem::remove(old_path);
 }

@@ -77,11 +77,11 @@ void SegmentDirectory::compact_segment_file(SegmentNumber number) const {
     write_file(path, *compacted);
 }
 
-void SegmentDirectory::orphan_segments_after(SegmentNumber last_kept) const {
-  for (const auto number : list_segments(last_kept + 1)) {
+void SegmentDirectory::orphan_segments_from(SegmentNumber first) const {
+  for (const auto number : list_segments(first)) {
     fs::rename(get_path(number), get_path(number).replace_extension(".orphaned"));
   }
-  sync_parent_directory(get_path(last_kept));
+  sync_parent_directory(get_path(first));
 }
 
 void SegmentDirectory::remove_temporary_files() const {

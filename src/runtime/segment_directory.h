@@ -24,7 +24,7 @@ class SegmentDirectory final : public SegmentReader {
   /// Atomically replaces a segment with the result of `compact_segment`, if there is one.
   void compact_segment_file(SegmentNumber number) const;
   /// Durably renames every segment after `last_kept`, so that readers ignore it.
-  void orphan_segments_after(SegmentNumber last_kept) const;
+  void orphan_segments_from(SegmentNumber first) const;
   /// Removes the output of interrupted compactions.
   void remove_temporary_files() const;
 

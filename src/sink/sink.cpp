@@ -162,6 +162,8 @@ void Sink::poll() {
         context_.rig.frame_rate.get_frame_start(leader_link_.get_request().logged_frame);
     if (clock_.skip_past(logged_time) || !was_running) start_ticks();
     close_due_ticks();
+    if (store_.has_pending_release()) store_released();
+    feed_monitor_.poll();
     release_entries();
     const auto open_frame = context_.rig.get_first_open_frame(clock_.to_show_time(context_.now));
     announcer_.poll(get_offered_position(), store_.get_release(),
@@ -312,18 +314,21 @@ void Sink::release_entries() {
   }
   confirmations_.start_release(store_.get_release().index);
   store_.write_marker(*release, open_tick_ - 1);
+  // The next poll stores the entries, after the announcement has left.
+  context_.wake_at(context_.now);
   follow_log();
 }
 
 void Sink::report_to_voters() {
   const auto& request = leader_link_.get_request();
   const auto release = store_.get_release();
+  const auto stored_index = store_.find_stored_release();
   const bool knows_results =
       has_current_release() &&
       feed_.get_partial_index() <= std::max(request.decided_index, timeline_.get_decided_index());
   leader_link_.send_report(
-      {request.round, context_.incarnation, clock_.get_bound().era, presenting_, release,
-       knows_results ? confirmations_.get_outcome(request.decided_index, release.index) : Outcome(),
+      {request.round, context_.incarnation, clock_.get_bound().era, can_run_cues(), release,
+       knows_results ? confirmations_.get_outcome(request.decided_index, stored_index) : Outcome(),
        get_dark_surfaces(), !store_.get_marked_tick()});
   if (context_.check_interval(next_media_report_time_, kMediaReportInterval))
     media_table_.send_to_voters();
@@ -340,7 +345,7 @@ void Sink::send_status() {
       context_.rig.list_nodes(Role::kVoter),
       SinkStatus{store_.get_release(),
                  std::max(leader_link_.get_request().round.term, log_.get_last_position().term),
-                 presenting_, recorder_.is_failing(), reported_statuses_,
+                 can_run_cues(), recorder_.is_failing(), reported_statuses_,
                  clock_.to_show_time(context_.now), store_.get_mute(), release_margin_,
                  store_.get_registers().digest, misses_.get_recent_misses(), store_.is_failing()});
 }
@@ -366,12 +371,16 @@ ClusterStatus Sink::get_status() const {
     status.leader = request.leader;
     status.healthy_voters = request.healthy_voters;
   }
-  status.derive_readiness(context_.rig, true);
+  status.derive_readiness(context_.rig, can_run_cues());
   return status;
 }
 
 bool Sink::has_current_release() const {
   return store_.get_marked_tick() && log_.contains(store_.get_release());
+}
+
+bool Sink::can_run_cues() const {
+  return presenting_ && !feed_monitor_.is_stalled();
 }
 
 bool Sink::can_supply_release() const {

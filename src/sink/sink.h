@@ -5,6 +5,7 @@
 #include "model/media_table.h"
 #include "sink/announcer.h"
 #include "sink/confirmation_tracker.h"
+#include "sink/feed_monitor.h"
 #include "sink/hold_monitor.h"
 #include "sink/leader_link.h"
 #include "sink/lost_release_detector.h"
@@ -39,6 +40,9 @@ class Sink final : public Node {
   bool store_released();
   [[nodiscard]] ClusterStatus get_status() const;
   [[nodiscard]] std::vector<CueMiss> take_new_misses() { return misses_.take_new_misses(); }
+  /// True if the log has the complete entries up to the release.
+  [[nodiscard]] bool can_supply_release() const;
+  [[nodiscard]] bool is_presenting() const { return presenting_; }
   /// True once the release has proved lost or stale. The host then starts a new incarnation.
   [[nodiscard]] bool needs_restart() const { return needs_restart_; }
 
@@ -64,8 +68,8 @@ class Sink final : public Node {
 
   /// True if the release is exact and the log has it.
   [[nodiscard]] bool has_current_release() const;
-  /// True if the log has the complete entries up to the release.
-  [[nodiscard]] bool can_supply_release() const;
+  /// The voters treat a sink that cannot as unreachable.
+  [[nodiscard]] bool can_run_cues() const;
   [[nodiscard]] SurfaceSet get_dark_surfaces() const;
   [[nodiscard]] std::vector<SurfaceStatus> get_surface_statuses() const;
   /// What the players should hold.
@@ -91,6 +95,7 @@ class Sink final : public Node {
   MissTracker misses_{context_, store_, confirmations_};
   MediaTable media_table_;
   LeaderLink leader_link_;
+  FeedMonitor feed_monitor_{context_, log_, leader_link_};
   Announcer announcer_;
   LostReleaseDetector lost_release_{context_};
   bool needs_restart_ = false;

@@ -12,6 +12,8 @@ constexpr std::uint64_t kMuteUnit = std::uint64_t{1} << 56U;
 /// the first value is stored in steps of the second.
 constexpr std::int64_t kMaxIntervalsPerWrite = 64;
 constexpr std::int64_t kIntervalsPerStep = 16;
+/// A slow disk delays acknowledgements by at most this time.
+constexpr Duration kReleaseStoreTimeout = 20ms;
 
 /// The last entry of the next write, which needs no disk read. It is `after` while entries load.
 LogIndex find_write_end(const Log& log, LogIndex after, LogIndex release, const Rig& rig) {
@@ -37,7 +39,8 @@ LogIndex find_write_end(const Log& log, LogIndex after, LogIndex release, const 
 }  // namespace
 
 SinkStore::SinkStore(NodeContext& context, Disk& disk)
-    : rig_(context.rig),
+    : context_(context),
+      rig_(context.rig),
       disk_(disk),
       file_(context, disk, std::nullopt),
       release_(file_.get_log().get_last_position()) {
@@ -73,6 +76,9 @@ void SinkStore::discard_marker() {
 }
 
 void SinkStore::write_marker(LogPosition release, ShowFrame tick) {
+  if (release != release_ && !is_failing())
+    pending_releases_.push_back(
+        {release_.index, release.index, context_.now + kReleaseStoreTimeout});
   release_ = release;
   marked_tick_ = tick;
   const auto mute = get_registers().get_write(rig_.get_sink());
@@ -82,6 +88,15 @@ void SinkStore::write_marker(LogPosition release, ShowFrame tick) {
                             to_word(mute.version.sink_generation),
                             to_word(mute.version.era.time_since_epoch().count()),
                             to_word(mute.version.time.time_since_epoch().count())});
+}
+
+LogIndex SinkStore::find_stored_release() {
+  for (; has_pending_release(); pending_releases_.pop_front()) {
+    const auto& [previous_index, index, deadline] = pending_releases_.front();
+    if (file_.get_durable().last_index < index && !context_.check_deadline(deadline))
+      return previous_index;
+  }
+  return release_.index;
 }
 
 std::vector<RegisterWrite> SinkStore::merge_writes(std::span<const RegisterWrite> writes) {

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <deque>
+
 #include "storage/write_ahead_log.h"
 
 namespace cuelock {
 
-/// The sink's release, with its marker and its background copy of the released entries. Nothing
-/// waits for the disk, and a failing disk only delays the copy.
+/// The sink's release, with its marker and its background copy of the released entries. No
+/// release or tick waits for the disk, and a failing disk only delays the copy.
 class SinkStore {
  public:
   SinkStore(NodeContext& context, Disk& disk);
@@ -22,6 +24,11 @@ class SinkStore {
 
   /// Must precede any use or announcement of `release`, and the presentation of `tick`.
   void write_marker(LogPosition release, ShowFrame tick);
+  /// True while the results of a recent release wait for its entries to be stored.
+  [[nodiscard]] bool has_pending_release() const { return !pending_releases_.empty(); }
+  /// The release up to which the entries are stored, or have waited too long for that. Cues that
+  /// are acknowledged only up to here survive the loss of every voter's disk and of this process.
+  [[nodiscard]] LogIndex find_stored_release();
   /// Leaves the release as after a reboot.
   void discard_marker();
   [[nodiscard]] const OutputRegisters& get_registers() const {
@@ -43,12 +50,20 @@ class SinkStore {
   bool store_released(const Log* log, const ClockBound& clock_bound);
 
  private:
+  struct PendingRelease {
+    LogIndex previous_index;
+    LogIndex index;
+    LocalTime deadline;
+  };
+
+  NodeContext& context_;
   const Rig& rig_;
   Disk& disk_;
   /// No later Reschedule changes a stored entry, so the last one can serve as a release.
   WriteAheadLog file_;
   LogPosition release_;
   std::optional<ShowFrame> marked_tick_;
+  std::deque<PendingRelease> pending_releases_;
 };
 
 }  // namespace cuelock

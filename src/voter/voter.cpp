@@ -79,7 +79,8 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
           [&](const ClockProbe& probe) {
             // The sink probes only while it starts.
             if (origin.node == context_.rig.get_sink()) commander_.send_registers();
-            clock_.answer_probe(origin, probe, store_.get_standing(), context_.now < forced_until_);
+            clock_.answer_probe(origin, probe, raft_.get_clock_standing(),
+                                context_.now < forced_until_);
           },
           [&](const ClockReply& reply) {
             clock_.receive_reply(origin, reply);

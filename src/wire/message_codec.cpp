@@ -47,6 +47,8 @@ CUELOCK_SCHEMA(ForwardedRequests, received_frame, level_time, scope, sizes, payl
 CUELOCK_SCHEMA(RetryQuery, sent_at, indexes)
 CUELOCK_SCHEMA(RetryReport, answered_indexes, query_sender, query, answer_ages, start_frame, scope,
                show_index)
+CUELOCK_SCHEMA(ReadmissionQuery, position)
+CUELOCK_SCHEMA(ReadmissionReport, query_sender, is_readmitted, is_admitted)
 CUELOCK_SCHEMA(LevelCopy, moves, sequence)
 CUELOCK_SCHEMA(LevelCopyReply, copy_sender, sequence)
 CUELOCK_SCHEMA(TimecodeReading, source, rank, timecode, rolling)
@@ -76,7 +78,7 @@ CUELOCK_SCHEMA(Tally, fence)
 CUELOCK_SCHEMA(RecordRequest, frame)
 CUELOCK_SCHEMA(ClockProbe, sent_at)
 CUELOCK_SCHEMA(ClockReply, prober, probe_sent_at, locked, received_at, sent_at, error, bound,
-               standing, recovery_forced, extrapolated_time)
+               standing, recovery_forced, extrapolated_time, marked_bound)
 
 CUELOCK_SCHEMA(CueKey, frame, index)
 CUELOCK_SCHEMA(CueHistory, cue_sequence, hash)

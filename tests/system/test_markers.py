@@ -40,6 +40,6 @@ def test_markers_survive_a_logout(machine):
 
 
 def test_markers_of_the_previous_version_are_moved(machine):
-    machine.run_script("mv /run/lock/*.marker /dev/shm")
+    machine.run_script("mv /run/lock/*-sink.marker /run/lock/*-voter-?.marker /dev/shm")
     machine.run_script(RUN_SCRIPT, CONDITION="ready")
     assert machine.run_script("ls --ignore='*voter-2*' /dev/shm") == ""

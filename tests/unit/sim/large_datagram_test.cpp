@@ -1,7 +1,5 @@
 // Links that pass heartbeats but no large datagram, as with a wrong MTU.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/scenario.h"
 #include "wire/message_codec.h"
 
@@ -37,14 +35,15 @@ TEST_F(LargeDatagramTest, FollowerThatReceivesNoEntryIsNotHealthy) {
   EXPECT_THAT(send_request(make_cue()), is_acknowledged());
 }
 
-using KnownBugLargeDatagramTest = LargeDatagramTest;
-
-TEST_F(KnownBugLargeDatagramTest, SinkThatReceivesNoEntryIsNotReady) {
+TEST_F(LargeDatagramTest, SinkThatReceivesNoEntryIsNotReady) {
   drop_large_cue(nodes_, {sink_});
-  ASSERT_THAT(send_request(make_cue()), testing::Not(is_acknowledged()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_status(get_leader()).ready)
-                              << "journal/bugs/large-datagrams-lost.md",
-                          "journal/bugs/large-datagrams-lost.md");
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_FALSE(get_status(get_leader()).ready);
+    ASSERT_FALSE(get_status(sink_).ready);
+    advance_time(20ms);
+  }
+  EXPECT_THAT(send_request(make_cue()), is_refused(RefusalReason::kSinkUnavailable));
+  EXPECT_EQ(blank_count_, 0);
 }
 
 }  // namespace

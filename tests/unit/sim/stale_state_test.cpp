@@ -96,12 +96,35 @@ TEST_F(StaleStateTest, OneVoterRevealsAStaleMarker) {
   EXPECT_EQ(last_tick_, tick);
 }
 
+TEST_F(StaleStateTest, SinkWithItsMarkerNeedsNoVoterAfterEveryProcessHasRestarted) {
+  kill_nodes(nodes_);
+  EXPECT_LT(resume_presentation({sink_, players_[0]}), 60);
+  EXPECT_EQ(presented_record_.show_frame, last_tick_);
+  EXPECT_EQ(presented_record_.cue_sequence, 1);
+}
+
+TEST_F(StaleStateTest, PlayerRevealsAStaleMarkerThatAnOutdatedVoterConfirms) {
+  kill_nodes({voters_[0]});
+  advance_time(kRecoveryTimeout);
+  const auto state = take_sink_marker();
+  resume_presentation({sink_});
+  run_cue();
+  kill_nodes(nodes_);
+  restore_sink_host(state);
+  const auto tick = last_tick_;
+  start_nodes(exclude_nodes(nodes_, {voters_[1], voters_[2]}));
+  advance_time(2s);
+  EXPECT_EQ(last_tick_, tick);
+  resume_presentation(voters_);
+}
+
 /// Ticks repeat, so the history cannot be verified.
 class KnownBugStaleStateTest : public StaleStateTest {
  protected:
   void TearDown() override {}
 
-  /// Returns the last tick of the later run, which lasts `duration` plus about 3 s.
+  /// Returns the last tick of the later run, which lasts `duration` plus about 3 s. The players
+  /// reboot, so no node that starts knows of that run.
   ShowFrame return_to_old_host_with_outdated_voter(Duration duration) {
     kill_nodes({voters_[0]});
     advance_time(kRecoveryTimeout);
@@ -110,6 +133,7 @@ class KnownBugStaleStateTest : public StaleStateTest {
     run_cue();
     advance_time(duration);
     kill_nodes(nodes_);
+    cut_power(players_);
     restore_sink_host(state);
     const auto tick = last_tick_;
     start_nodes(exclude_nodes(nodes_, {voters_[1], voters_[2]}));
@@ -132,8 +156,9 @@ class KnownBugStaleStateTest : public StaleStateTest {
   }
 };
 
-TEST_F(KnownBugStaleStateTest, SinkWithItsMarkerNeedsNoVoterAfterEveryProcessHasRestarted) {
+TEST_F(KnownBugStaleStateTest, SinkWithItsMarkerNeedsNoVoterAfterEveryPlayerHasRebooted) {
   kill_nodes(nodes_);
+  cut_power(players_);
   start_nodes(exclude_nodes(nodes_, voters_));
   advance_time(5s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_status(sink_).presenting)
@@ -149,9 +174,10 @@ TEST_F(KnownBugStaleStateTest, OldHostWithAnOutdatedVoterRepeatsTicksOnlyUntilAn
 }
 
 TEST_F(KnownBugStaleStateTest, ClockIsCorrectedAfterAShortRunOnAnotherHost) {
-  const auto tick = return_to_old_host_with_outdated_voter(0s);
-  start_other_voters();
+  const auto tick = return_to_old_host_with_outdated_voter(5s);
   expect_no_rewind(tick);
+  start_other_voters();
+  EXPECT_GT(last_tick_, tick);
 }
 
 TEST_F(KnownBugStaleStateTest, MissJustAfterAPowerLossIsReportedWithoutTheSinksDisk) {
