@@ -85,8 +85,7 @@ void VoterStore::complete_readmission(LogIndex readmit_index) {
 
 void VoterStore::update_marker() {
   if (standing_ != Standing::kAdmitted && !distrusted_position_) return;
-  Marker marker{get_durable().tail.packed_address, get_durable().tail.hash,
-                context_.incarnation.value};
+  Marker marker{get_durable().tail.packed_address, get_durable().tail.hash, get_writer().value};
   if (distrusted_position_) {
     marker[kDistrustIndex] = 1;
     marker[kTermIndex] = distrusted_position_->term.value;

@@ -37,7 +37,7 @@ class VoterStore : private WriteAheadLog {
 
   /// Takes note of a completed write and updates the marker.
   void poll();
-  /// Names this process in the marker first, so that a restart recognises an unmarked record.
+  /// Names the writer in the marker first, so that a restart recognises an unmarked record.
   void start_write();
   /// Called repeatedly once this incarnation's Readmit entry is committed.
   void complete_readmission(LogIndex readmit_index);

@@ -29,8 +29,10 @@ WriteAheadLog::WriteAheadLog(NodeContext& context, Disk& disk, std::optional<Mar
     : context_(context), disk_(disk) {
   auto stored = load_spilling_log(context.rig, disk);
   const bool ends_at_marker = marked && stored.tail == marked->tail;
-  if (marked && !ends_at_marker && stored.writer == marked->writer)
+  if (marked && !ends_at_marker && stored.writer == marked->writer) {
     stored = load_spilling_log(context.rig, disk, marked->tail);
+    if (stored.tail == marked->tail) discarded_writer_ = marked->writer;
+  }
   log_ = std::move(stored.log);
   hard_state_ = stored.hard_state;
   durable_ = {hard_state_, log_.get_last_index(), stored.tail};
@@ -78,6 +80,7 @@ bool WriteAheadLog::finish_write() {
   durable_ = *in_progress_;
   in_progress_.reset();
   before_first_sync_.reset();
+  discarded_writer_.reset();
   damage_end_offset_.reset();
   is_retrying_ = false;
   last_sync_duration_ = context_.now - write_start_;
@@ -106,8 +109,7 @@ void WriteAheadLog::write_record() {
   const auto last_index = log_.get_last_index();
   auto tail = durable_.tail;
   LogWrite write{.address = tail.get_address()};
-  LogRecord record{hard_state_, log_.copy_slice(durable_.last_index, last_index),
-                   context_.incarnation};
+  LogRecord record{hard_state_, log_.copy_slice(durable_.last_index, last_index), get_writer()};
   if (hard_state_.registers == durable_.hard_state.registers) record.hard_state.registers = {};
   write.blocks = encode_log_blocks(record, tail, disk_.get_segment_bytes());
   if (damage_end_offset_) {

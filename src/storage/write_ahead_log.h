@@ -39,6 +39,11 @@ class WriteAheadLog {
   [[nodiscard]] const Checkpoint& get_durable() const {
     return before_first_sync_ ? *before_first_sync_ : durable_;
   }
+  /// The writer in the next record. A record that replaces a discarded one takes over its writer,
+  /// so that one marker covers whichever of the two is on the disk after an interrupted write.
+  [[nodiscard]] Incarnation get_writer() const {
+    return discarded_writer_.value_or(context_.incarnation);
+  }
   [[nodiscard]] bool is_hard_state_durable() const;
   /// The duration of the last write, or the age of the current one if that is longer.
   [[nodiscard]] Duration get_sync_duration() const;
@@ -71,6 +76,7 @@ class WriteAheadLog {
   /// An unmarked record may be only in a cache or, if discarded, still on the disk. Nothing counts
   /// as durable until a write has settled that.
   std::optional<Checkpoint> before_first_sync_;
+  std::optional<Incarnation> discarded_writer_;
   std::optional<Checkpoint> in_progress_;
   LocalTime write_start_;
   Duration last_sync_duration_{};
