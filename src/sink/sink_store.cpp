@@ -76,7 +76,9 @@ void SinkStore::discard_marker() {
 }
 
 void SinkStore::write_marker(LogPosition release, ShowFrame tick) {
-  if (release != release_ && !is_failing())
+  const bool has_long_backlog = release_.index - file_.get_log().get_last_index() >
+                                kMaxIntervalsPerWrite * rig_.snapshot_interval;
+  if (release != release_ && !is_failing() && !has_long_backlog)
     pending_releases_.push_back(
         {release_.index, release.index, context_.now + kReleaseStoreTimeout});
   release_ = release;

@@ -18,6 +18,7 @@ TEST_F(RegressionTest, RigRestartsWithAnUnreleasedCueForASurfaceWithoutPlayers) 
   start_nodes(exclude_nodes(nodes_, list_players(kSurface0)));
 
   advance_until([&] { return get_surface_status(kSurface1).on_air.has_value(); }, 3s);
+  advance_until([&] { return get_status(get_leader()).presenting; }, 1ms);
   const auto reply = send_request(cue);
   EXPECT_EQ(reply.status, ReplyStatus::kUnconfirmed);
   EXPECT_THAT(reply.failed_surfaces, testing::ElementsAre(kSurface0));

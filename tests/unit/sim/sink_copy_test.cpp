@@ -49,12 +49,13 @@ class UnavailableReleaseTest : public SinkCopyTest {
   void SetUp() override {
     SinkCopyTest::SetUp();
     const auto standby = get_surface_status(kSurface0).standby.value();
+    const auto old_log = get_disk(sink_).read_log();
     const auto release_index = get_status(sink_).release_index;
     drop_messages(voters_, {standby}, is_message<FeedUpdate>, 20ms);
     cluster_->submit_request(get_leader(), make_scheduled_cue(600));
     advance_until([&] { return get_status(sink_).release_index > release_index; }, 1s);
     kill_nodes(exclude_nodes(nodes_, {standby}));
-    erase_disks({sink_});
+    get_disk(sink_).replace_content(old_log);
   }
 };
 
