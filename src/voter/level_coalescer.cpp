@@ -10,6 +10,8 @@ constexpr Duration kAdoptionDelay = 100ms;
 constexpr Duration kDecisionPollInterval = 1ms;
 /// Exceeds the error of a wall clock after a boot.
 constexpr Duration kWallClockAllowance = 2s;
+/// A leader logs levels for up to 250 ms after the last tick of a sink.
+constexpr Duration kMaxEraOverlap = 300ms;
 /// A minute before an era becomes 0.6 ms, and inputs that are 0.1 ms apart keep their order.
 constexpr std::int64_t kOutageCompressionFactor = 100'000;
 
@@ -27,25 +29,42 @@ void LevelCoalescer::set_level(const Action& action, LocalTime arrival, std::str
   assign_move_times();
 }
 
-ShowTime LevelCoalescer::clamp_to_era(ShowTime time) const {
-  // An era can start at the last tick of its predecessor. The show time then stood still during the
-  // outage, and an input from the outage must not count as older than those before it.
-  const auto limit = clock_.get_bound().era + context_.rig.frame_rate.get_period();
-  return time < limit ? limit - ((limit - time) / kOutageCompressionFactor) : time;
+void LevelCoalescer::observe_era() {
+  const auto era = clock_.get_bound().era;
+  if (clock_.get_estimate() != nullptr && std::exchange(era_, era) != era)
+    previous_era_levels_ = ledger_.preview_levels(context_.rig.frame_rate.get_frame_at(era));
 }
 
-ShowTime LevelCoalescer::convert_arrival(LocalTime arrival, ShowTime min_time) const {
+ShowTime LevelCoalescer::clamp_to_era(ShowTime time, const Action& move) const {
+  // An era can start at the last tick of its predecessor. The show time then stood still during the
+  // outage, and an input from the outage must not count as older than those before it.
+  const auto era = clock_.get_bound().era;
+  const auto period = context_.rig.frame_rate.get_period();
+  const auto level_time = previous_era_levels_.get_last_time(move);
+  const auto limit =
+      (level_time <= era + kMaxEraOverlap ? std::max(era, level_time) : era) + period;
+  if (time >= limit) return time;
+  return limit - std::min((limit - time) / kOutageCompressionFactor, period / 2);
+}
+
+ShowTime LevelCoalescer::convert_arrival(LocalTime arrival, ShowTime min_time,
+                                         const Action& move) const {
   // Neither a correction of the clock nor an uncertain arrival may reorder one voter's inputs.
-  const auto& estimate = *clock_.get_estimate();
-  const auto max_time = estimate.to_show_time(context_.now) + context_.rig.frame_rate.get_period();
-  return std::max(estimate.to_show_time(arrival), std::min(min_time, max_time));
+  return std::max(clock_.get_estimate()->to_show_time(arrival),
+                  std::min(min_time, get_max_time(context_.now, move)));
+}
+
+ShowTime LevelCoalescer::get_max_time(LocalTime receipt_time, const Action& move) const {
+  return clamp_to_era(
+      clock_.get_estimate()->to_show_time(receipt_time) + context_.rig.frame_rate.get_period(),
+      move);
 }
 
 ShowTime LevelCoalescer::assign_request_time(LocalTime arrival) {
   if (clock_.get_estimate() == nullptr) return {};
-  const auto time = clamp_to_era(clock_.get_estimate()->to_show_time(arrival));
-  last_request_ = {arrival,
-                   convert_arrival(arrival, std::max(time, last_move_.get_lower_limit(arrival)))};
+  const auto time = clamp_to_era(clock_.get_estimate()->to_show_time(arrival), {});
+  last_request_ = {
+      arrival, convert_arrival(arrival, std::max(time, last_move_.get_lower_limit(arrival)), {})};
   return last_request_.time;
 }
 
@@ -67,11 +86,13 @@ void LevelCoalescer::assign_move_times() {
     auto min_time =
         std::max(find_preceding_time(move), last_request_.get_lower_limit(arrival)) + 1ns;
     // A voter that was cut off may have had the move long before the outage.
-    if (max_time >= clock_.get_bound().era)
-      min_time = std::max(min_time, clamp_to_era(clock_.get_estimate()->to_show_time(arrival)));
-    const auto time = convert_arrival(arrival, min_time);
-    last_move_ = {arrival,
-                  convert_arrival(arrival, std::max(time, last_move_.get_lower_limit(arrival)))};
+    if (max_time >= clock_.get_bound().era) {
+      min_time =
+          std::max(min_time, clamp_to_era(clock_.get_estimate()->to_show_time(arrival), action));
+    }
+    const auto time = convert_arrival(arrival, min_time, action);
+    last_move_ = {
+        arrival, convert_arrival(arrival, std::max(time, last_move_.get_lower_limit(arrival)), {})};
     own_moves_.set_level(action, time);
     add_move({action, time, context_.now, group});
   }
@@ -86,12 +107,11 @@ void LevelCoalescer::adopt_moves(const Cue& moves) {
 }
 
 void LevelCoalescer::limit_move_times() {
-  const auto* estimate = clock_.get_estimate();
-  if (estimate == nullptr) return;
+  if (clock_.get_estimate() == nullptr) return;
+  observe_era();
   // A time from before a backward step of the clock would supersede later moves.
   for (auto& move : pending_) {
-    const auto max_time = clamp_to_era(estimate->to_show_time(move.receipt_time) +
-                                       context_.rig.frame_rate.get_period());
+    const auto max_time = get_max_time(move.receipt_time, move.action);
     has_time_change_ = has_time_change_ || max_time < move.time;
     move.time = std::min(move.time, max_time);
   }
@@ -138,6 +158,7 @@ Cue LevelCoalescer::list_pending_moves() const {
 }
 
 std::optional<Request> LevelCoalescer::take_request() {
+  observe_era();
   if (!untimed_.empty()) assign_move_times();
   if (pending_.empty() || in_flight_ || !context_.check_deadline(next_request_time_) ||
       !context_.check_deadline(std::ranges::min_element(pending_, {}, &Move::due_time)->due_time))
@@ -161,6 +182,11 @@ Cue LevelCoalescer::take_due_moves(ShowFrame frame) {
   // A later level that is undecided only delays a move, because it can still be refused.
   const auto decided = ledger_.get_state().levels.compute_table(frame);
   const auto logged = ledger_.preview_levels(frame);
+  // The log would limit a later time to the frame of the cue.
+  const auto max_time =
+      clock_.get_estimate() == nullptr
+          ? ShowTime::max()
+          : context_.rig.frame_rate.get_frame_start(frame + context_.rig.lead_frames);
   Cue cue;
   for (auto& move : pending_) {
     expand_group(move);
@@ -168,7 +194,7 @@ Cue LevelCoalescer::take_due_moves(ShowFrame frame) {
     action.surfaces = action.surfaces - decided.find_superseded(action, move.time);
     if (move.group.empty() || action.surfaces.empty()) move.action = action;
     move.sent = !action.surfaces.empty() && move.due_time <= context_.now &&
-                cue.actions.size() < kMaxActionCount &&
+                move.time <= max_time && cue.actions.size() < kMaxActionCount &&
                 logged.find_superseded(action, move.time).empty();
     if (!move.sent) continue;
     cue.actions.push_back(action);

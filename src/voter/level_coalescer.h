@@ -16,7 +16,8 @@ class LevelCoalescer {
       : context_(context),
         clock_(clock),
         ledger_(ledger),
-        own_moves_(context.rig.surfaces.size()) {}
+        own_moves_(context.rig.surfaces.size()),
+        previous_era_levels_(context.rig.surfaces.size()) {}
 
   /// `group` is the surface group that gave `action` its surfaces, or empty.
   void set_level(const Action& action, LocalTime arrival, std::string group);
@@ -61,12 +62,16 @@ class LevelCoalescer {
   };
 
   void assign_move_times();
-  /// Maps a `time` before the present era, keeping the order, to the end of the era's first frame.
-  [[nodiscard]] ShowTime clamp_to_era(ShowTime time) const;
-  [[nodiscard]] ShowTime convert_arrival(LocalTime arrival, ShowTime min_time) const;
+  void observe_era();
+  /// Raises `time` above the start of the present era, and above the levels that the previous era
+  /// logged for the faders of `move`. It keeps the order of times.
+  [[nodiscard]] ShowTime clamp_to_era(ShowTime time, const Action& move) const;
+  /// The upper limit for the time of an input that this voter had at `receipt_time`.
+  [[nodiscard]] ShowTime get_max_time(LocalTime receipt_time, const Action& move) const;
+  [[nodiscard]] ShowTime convert_arrival(LocalTime arrival, ShowTime min_time,
+                                         const Action& move) const;
   /// The latest time of the moves of the same fader that this voter had when `move` arrived.
   [[nodiscard]] ShowTime find_preceding_time(const UntimedMove& move) const;
-  /// Limits the time of each pending move to one frame after its `receipt_time`.
   void limit_move_times();
   void add_move(Move move);
   /// Gives `move` the surfaces that its group has in the loaded show, unless that load came later.
@@ -79,6 +84,9 @@ class LevelCoalescer {
   /// The moves that wait for the show time.
   std::vector<UntimedMove> untimed_;
   LevelTable own_moves_;
+  /// The levels in this voter's log when it first had the time of `era_`.
+  LevelTable previous_era_levels_;
+  ShowTime era_;
   InputTime last_move_;
   InputTime last_request_;
   /// In the order of their times. No two without a group set the same layer of a surface.

@@ -152,6 +152,24 @@ TEST_F(FaderRestartTest, StoredMoveReplacesAnEarlierLevel) {
   expect_final_level(2);
 }
 
+TEST_F(FaderRestartTest, MoveReplacesALevelThatWasLoggedAfterTheLastTick) {
+  std::int64_t level = 0;
+  for (const auto delay : {30ms, 200ms}) {
+    for (const bool is_stored : {false, true}) {
+      kill_nodes({sink_});
+      advance_time(delay);
+      move_fader(follower_, ++level);
+      advance_time(20ms);
+      isolate_nodes({follower_}, 50ms);
+      if (is_stored) move_fader(follower_, ++level);
+      restart_voters_only();
+      if (!is_stored) cluster_->submit_level(follower_, make_level(++level));
+      end_outage();
+      expect_final_level(level);
+    }
+  }
+}
+
 TEST_F(FaderRestartTest, StoredMoveDoesNotReturnAfterASecondRestart) {
   kill_nodes({sink_});
   isolate_nodes({follower_}, 300ms);
