@@ -24,19 +24,24 @@ void MediaNameReader::reload_names() {
     needs_another_read_ = true;
     return;
   }
-  start_read();
+  // A thread that waits for a core is no hung disk.
+  start_read().wait();
   for (int count = 0; count < kMaxWaitCount; ++count) {
     if (result_.wait_for(kWaitInterval) == std::future_status::ready) return deliver_result();
   }
 }
 
-void MediaNameReader::start_read() {
+std::future<void> MediaNameReader::start_read() {
   std::packaged_task<std::vector<StagedMedia>()> task(read_);
   result_ = task.get_future();
-  boost::asio::post(thread_, [this, task = std::move(task)]() mutable {
+  std::promise<void> start;
+  auto started = start.get_future();
+  boost::asio::post(thread_, [this, task = std::move(task), start = std::move(start)]() mutable {
+    start.set_value();
     task();
     boost::asio::post(io_context_, [this] { deliver_result(); });
   });
+  return started;
 }
 
 void MediaNameReader::deliver_result() {

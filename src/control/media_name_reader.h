@@ -27,7 +27,8 @@ class MediaNameReader {
   [[nodiscard]] bool is_reading() const { return result_.valid(); }
 
  private:
-  void start_read();
+  /// The result is ready once the read has begun.
+  std::future<void> start_read();
   /// Does nothing unless a read has ended.
   void deliver_result();
 
