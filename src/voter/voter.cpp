@@ -155,6 +155,7 @@ void Voter::poll() {
   if (raft_.get_leader() && !raft_.is_leader()) clock_.merge_bound(raft_.get_notice().clock_bound);
   clock_.poll();
   store_.get_hard_state().clock_bound = clock_.get_bound();
+  timecode_.observe_era(clock_.get_bound().era);
 
   RecoveryPermission permission{.forced = context_.now < forced_until_};
   if (is_sink_reachable()) permission.sink_term = sink_status_.term;
