@@ -10,10 +10,19 @@ jump.
 at the first reading of a new era. Until then, however long it takes, a lead of under 3 s is no backward jump. Cost: one
 entry per list and era, and a real backward jump of under 3 s before that reading arms no cue again.
 
-**Why the rest is open.** It needs wrong wall clocks. Both options were rejected by reasoning, without an
-implementation. Not arming the cues again loses up to 5 minutes of them, which is worse than a run under mute. Ending the
-sequence at the last presented frame needs that frame, which the power loss destroyed. `TimecodeChecker` exempts a run
-only before such a skip is read.
+**Why the rest has no fix.** The era starts at frame E because any earlier frame may have been presented, and the record of that is lost.
+Frames are a function of the log, so no entry may end the sequence before E, and every armed cue before E has run in the state of E.
+E comes from wall clocks, so the source can be behind it by any amount. A cue between the two then either runs again or stays early.
+The chase chooses the first above 3 s, which gives the right picture at once, and the second below.
+
+**Options.** These were rejected by reasoning, without an implementation.
+
+| Option | Why not |
+| --- | --- |
+| Never arm again | The picture is ahead for up to 5 minutes. |
+| Always arm again | Every power loss then repeats cues. |
+| End the sequence at the stored limit of the clock | A sink without a majority presents past it. |
+| Hold the clock at E for 2.2 s | It removes only the usual lead, by staying black for those seconds. Every cold start would pay that, and the cues would still miss their frames. |
 
 **Test.** `CueThatRanEarlyDoesNotRunAgainIfTheSourceIsReadLate` in `tests/unit/sim/chase_interruption_test.cpp`, seen to
 fail without the fix. `KnownBugChaseTest.CueThatRanEarlyAfterALongClockSkipDoesNotRunAgain` is an expected failure.
