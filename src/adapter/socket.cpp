@@ -31,6 +31,7 @@ Socket::Socket(int type, SocketAddress address, int interface_index)
   if (is_stream) set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   // The interface of a broadcast address may be unplugged now, which must not stop the voter.
   if (!is_stream) set_socket_option(socket, IPPROTO_IP, IP_FREEBIND, 1);
+  if (!is_stream) enlarge_receive_buffer(socket);
   if (interface_index != 0)
     set_socket_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX, interface_index);
   enable_receive_timestamps(socket);

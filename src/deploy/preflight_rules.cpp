@@ -6,6 +6,7 @@
 #include "deploy/preflight.h"
 #include "maintenance/host_inspection.h"
 #include "runtime/udp_socket.h"
+#include "system/socket.h"
 
 namespace cuelock {
 namespace {
@@ -98,10 +99,10 @@ struct HostRules {
   }
 
   void judge_network_limits(const HostInspection& inspection) const {
-    if (inspection.receive_buffer_bytes < UdpSocket::kReceiveBufferBytes) {
+    if (inspection.receive_buffer_bytes < kReceiveBufferBytes) {
       add_finding(kScheduling,
                   fmt::format("has a receive buffer of {} bytes", inspection.receive_buffer_bytes),
-                  fmt::format("sysctl net.core.rmem_max={}", UdpSocket::kReceiveBufferBytes),
+                  fmt::format("sysctl net.core.rmem_max={}", kReceiveBufferBytes),
                   Severity::kWarning);
     }
     // The kernel doubles the size of a buffer; see socket(7).

@@ -39,9 +39,8 @@ UdpSocket::UdpSocket(const sockaddr_in& address, std::size_t segment_bytes)
   enable_receive_timestamps(socket_.get());
   set_option(SOL_UDP, UDP_GRO, 1);
   set_segmentation(true);
-  // The first of each is capped by net.core.rmem_max or wmem_max; the second needs CAP_NET_ADMIN.
-  for (const int name : {SO_RCVBUF, SO_RCVBUFFORCE})
-    set_option(SOL_SOCKET, name, kReceiveBufferBytes);
+  enlarge_receive_buffer(socket_.get());
+  // The first is capped by net.core.wmem_max; the second needs CAP_NET_ADMIN.
   for (const int name : {SO_SNDBUF, SO_SNDBUFFORCE}) set_option(SOL_SOCKET, name, kSendBufferBytes);
   bind_socket(socket_.get(), address);
 }

@@ -18,7 +18,6 @@ class UdpSocket {
  public:
   using DatagramHandler = std::function<void(std::string_view datagram, LocalTime arrival)>;
 
-  static constexpr std::int64_t kReceiveBufferBytes = 8 << 20;
   /// Only a limit. Datagrams to dead hosts count against it while they wait for ARP, and a full
   /// buffer refuses those to live hosts too.
   static constexpr std::int64_t kSendBufferBytes = 256 << 20;

@@ -17,6 +17,11 @@ void set_socket_option(int socket, int level, int name, int value) {
   check_system_call(::setsockopt(socket, level, name, &value, sizeof value), "setsockopt");
 }
 
+void enlarge_receive_buffer(int socket) {
+  for (const int name : {SO_RCVBUF, SO_RCVBUFFORCE})
+    ::setsockopt(socket, SOL_SOCKET, name, &kReceiveBufferBytes, sizeof kReceiveBufferBytes);
+}
+
 void bind_socket(int socket, const sockaddr_in& address) {
   const std::string operation = "cannot bind " + format_address(address);
   check_system_call(::bind(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address),

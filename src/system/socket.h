@@ -12,6 +12,12 @@
 
 namespace cuelock {
 
+/// Holds the datagrams that arrive while a node stalls.
+inline constexpr int kReceiveBufferBytes = 8 << 20;
+
+/// Without CAP_NET_ADMIN, net.core.rmem_max limits the result; preflight checks that setting.
+void enlarge_receive_buffer(int socket);
+
 // These three throw std::system_error.
 
 /// A non-blocking IPv4 socket. `type` is SOCK_DGRAM or SOCK_STREAM.

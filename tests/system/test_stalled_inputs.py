@@ -78,3 +78,14 @@ def test_old_level_of_a_resumed_voter_does_not_replace_a_newer_one(start_control
         backup.send_message("/surface/all/layer/1/level", 0.0)
         backup.request_result("/resume")
     assert list_final_levels(cluster.finish_show()) == {0: 1, 1: 0}
+
+
+def test_mute_behind_the_fader_values_of_a_stall_acts(start_controlled_cluster):
+    cluster = start_controlled_cluster(voter_count=3)
+    follower = select_follower(cluster)
+    with cluster.connect_osc(follower) as client, pause_voter(cluster, follower):
+        # One second of 16 faders. A socket of Linux's default size holds about 250 datagrams.
+        for index in range(16 * 44):
+            client.send_message(f"/surface/all/layer/{index % 16}/level", 0.5)
+        client.send_message("/mute")
+    cluster.wait_for_status(lambda status: status["muted"], "the mute")
