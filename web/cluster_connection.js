@@ -12,14 +12,16 @@ const MAX_STATUS_AGE_MS = 1000;
  */
 
 /**
- * 0 for an unresponsive node. A voter with a leader is best, then a node that knows the outputs.
+ * 0 for an unresponsive node. A voter that its leader hears is best, then one with a leader, then a
+ * node that knows the outputs.
  * @param {NodeLink | null} link
  */
 function rankLink(link) {
   if (!link?.status || !link.isResponsive()) return 0;
   const { state, leader, presenting } = link.status;
-  const acceptsCues = leader && (state === "leader" || state === "follower");
-  return 1 + (state ? 1 : 0) + (presenting ? 2 : 0) + (acceptsCues ? 4 : 0);
+  const hasLeader = leader && (state === "leader" || state === "follower");
+  const isHealthy = hasLeader && link.isHealthyVoter();
+  return 1 + (state ? 1 : 0) + (presenting ? 2 : 0) + (hasLeader ? 4 : 0) + (isHealthy ? 4 : 0);
 }
 
 /**

@@ -24,7 +24,8 @@ const UNCANCELLED_PATHS = [...URGENT_PATHS, "/v1/chase/disarm"];
  * @typedef {object} Command
  * @property {string} path
  * @property {CommandBody} body Only a logged command has a request_id.
- * @property {number} startTime
+ * @property {number} startTime Its timeouts count from here.
+ * @property {number} pressTime Its order counts from here. Earlier for the mute of a panic.
  * @property {Set<NodeLink>} undecidedLinks The links with an attempt that was not refused.
  * @property {CommandResult} lastRefusal
  * @property {boolean} isSuperseded A later command has ended its retries.
@@ -117,7 +118,9 @@ export class CommandSender {
 
   async sendPanic() {
     this.#cancelLoggedCommands();
-    this.#muteTimer ||= setTimeout(() => this.sendSinkCommand("/v1/mute"), PANIC_MUTE_DELAY_MS);
+    const pressTime = performance.now();
+    const sendMute = () => this.sendSinkCommand("/v1/mute", {}, pressTime);
+    this.#muteTimer ||= setTimeout(sendMute, PANIC_MUTE_DELAY_MS);
     const result = await this.sendLoggedCommand("/v1/panic");
     if (hasRun(result)) this.#cancelMute();
     return result;
@@ -129,14 +132,14 @@ export class CommandSender {
    * @param {string} path
    * @param {{player?: string | null, drained?: boolean}} body
    */
-  sendSinkCommand(path, body = {}) {
+  sendSinkCommand(path, body = {}, pressTime = performance.now()) {
     if (!body.player) this.#cancelMute();
     for (const command of this.#commands) {
       command.isSuperseded ||= command.body.request_id
         ? command.path === "/v1/panic" && path === "/v1/restore"
         : getSurfaceName(command.body) === getSurfaceName(body);
     }
-    return this.#addCommand(path, body);
+    return this.#addCommand(path, body, pressTime);
   }
 
   /** Whether the connection's status has the effect of every logged command of this page. */
@@ -181,12 +184,13 @@ export class CommandSender {
   }
 
   /** @param {string} path @param {CommandBody} body @returns {Promise<CommandResult>} */
-  #addCommand(path, body) {
+  #addCommand(path, body, pressTime = performance.now()) {
     return new Promise((resolve) => {
       this.#commands.add({
         path,
         body,
         startTime: performance.now(),
+        pressTime,
         undecidedLinks: new Set(),
         lastRefusal: NOT_SENT,
         isSuperseded: false,
@@ -228,10 +232,10 @@ export class CommandSender {
 
   /** @param {Command} command @param {NodeLink} [link] */
   async #sendAttempt(command, link, timeout = SEND_TIMEOUT_MS) {
-    const { path, body, startTime, undecidedLinks } = command;
+    const { path, body, startTime, pressTime, undecidedLinks } = command;
     if (!link || undecidedLinks.has(link)) return;
     undecidedLinks.add(link);
-    const response = await link.sendPost(path, body, startTime, timeout);
+    const response = await link.sendPost(path, body, pressTime, startTime + timeout);
     const result = /** @type {CommandResult} */ (response?.body ?? NO_RESULT);
     if (isFinal(result)) {
       this.#finishCommand(command, result);

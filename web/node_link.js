@@ -38,6 +38,8 @@ export class NodeLink {
   #waitStart = Infinity;
   /** The time of the next connection attempt or poll. */
   #nextActionTime = 0;
+  /** Since when the node is not among its own `healthy_voters`; Infinity while it is. */
+  #unhealthyTime = -Infinity;
   #url;
   #token;
   #listener;
@@ -51,6 +53,11 @@ export class NodeLink {
 
   isResponsive() {
     return this.#clockOffset !== null && performance.now() - this.#waitStart < STATUS_TIMEOUT_MS;
+  }
+
+  /** A voter that cannot send still names its leader. A short lapse causes no failover. */
+  isHealthyVoter() {
+    return performance.now() - this.#unhealthyTime < STATUS_TIMEOUT_MS;
   }
 
   runTimers() {
@@ -74,18 +81,18 @@ export class NodeLink {
    * Resolves to null if the connection closes first.
    * @param {string} path
    * @param {object} body
-   * @param {number} startTime The page time of the key press, from which a mute or restore counts.
-   * @param {number} timeout The node refuses the request if it reads it this long after `startTime`.
+   * @param {number} pressTime The page time of the key press, from which a mute or restore counts.
+   * @param {number} deadline The node refuses the request if it reads it after this page time.
    */
-  sendPost(path, body, startTime, timeout) {
-    const nodeTime = startTime + (this.#clockOffset ?? 0);
+  sendPost(path, body, pressTime, deadline) {
+    const clockOffset = this.#clockOffset ?? 0;
     // It errs on the late side, so that no earlier command supersedes this one.
-    const issued_ms = Math.ceil(Math.max(nodeTime, startTime + this.#maxClockOffset));
+    const issued_ms = Math.ceil(pressTime + Math.max(clockOffset, this.#maxClockOffset));
     return this.#sendRequest({
       path,
       body,
       issued_ms,
-      deadline_ms: Math.floor(nodeTime + timeout),
+      deadline_ms: Math.floor(deadline + clockOffset),
     });
   }
 
@@ -163,6 +170,8 @@ export class NodeLink {
   #storeStatus(status) {
     const now = performance.now();
     this.status = status;
+    const isHealthy = status.healthy_voters.includes(status.node);
+    this.#unhealthyTime = isHealthy ? Infinity : Math.min(this.#unhealthyTime, now);
     this.#waitStart = this.#subscribed ? now : Infinity;
     this.#nextActionTime = now + POLL_INTERVAL_MS;
   }

@@ -69,6 +69,14 @@ WebSocket.prototype.send = function (text) {
   WebSocket.prototype.send = send;
   window.attempts = [{ socket: this, deliverMessage: () => send.call(this, text) }];
 };"""
+DROP_COMMANDS_SCRIPT = """
+const send = WebSocket.prototype.send;
+window.requests = [];
+WebSocket.prototype.send = function (text) {
+  const message = JSON.parse(text);
+  if (message.body) requests.push(message);
+  else send.call(this, text);
+};"""
 SHIFT_CLICK_SCRIPT = """
 document.getElementById(arguments[0]).dispatchEvent(new MouseEvent("click", { shiftKey: true }));"""
 # The page keeps the playheads of its next status.
@@ -122,6 +130,13 @@ def press_go(page, expected_number):
     page.wait_until_enabled("#go")
     page.press_keys(Keys.SPACE)
     page.wait_for_text("#feedback", f"GO {expected_number}: frame")
+
+
+def wait_for_active_voter(cluster, page):
+    return wait_until(
+        lambda: (name := page.get_text("#active-node")) in cluster.voters and name,
+        "an active voter",
+    )
 
 
 def post_command(cluster, path, body):
@@ -371,6 +386,29 @@ def test_selected_list_and_cue_survive_a_reload_and_another_go(cluster, page):
     assert page.get_text("#goto b") == "5"
 
 
+def test_page_leaves_a_voter_that_cannot_send(cluster, page):
+    # A leader that cannot send has no quorum, which the page already takes as a failure.
+    voter = cluster.list_voters_leader_first()[1]
+    page.driver.get("about:blank")
+    page.driver.get(f"{cluster.nodes[voter]['http_url']}/#token={cluster.token}")
+    page.wait_for_text("#cluster-state", "Show safe")
+    voter = wait_for_active_voter(cluster, page)
+    other_hosts = cluster.get_hosts([name for name in cluster.voters if name != voter])
+    with network.cut_one_way(cluster.get_hosts([voter]), other_hosts):
+        wait_until(lambda: wait_for_active_voter(cluster, page) != voter, "another voter")
+        press_go(page, 1)
+
+
+def test_mute_of_a_panic_counts_from_the_key_press(page):
+    page.driver.execute_script(DROP_COMMANDS_SCRIPT)
+    page.press_keys(Keys.BACKSPACE, shift=True)
+    wait_until(lambda: "/v1/mute" in list_sent_paths(page), "the mute")
+    script = "return requests.find(({ path }) => path === arguments[0]).issued_ms"
+    panic_ms, mute_ms = (page.driver.execute_script(script, p) for p in ("/v1/panic", "/v1/mute"))
+    # The page sends the mute 300 ms after the key press.
+    assert mute_ms - panic_ms < 250
+
+
 def test_page_fails_over_and_marks_stale_data(cluster, page):
     with network.cut_both_ways([OBSERVER_HOST], cluster.get_hosts([*cluster.voters, "sink"])):
         page.wait_for_text("#stale-banner", "No node has answered")
@@ -385,10 +423,7 @@ def test_page_fails_over_and_marks_stale_data(cluster, page):
     page.wait_for_text("#cluster-state", "Show safe")
 
     # A stopped process closes no connection, so only the timeout can detect it.
-    voter = wait_until(
-        lambda: (name := page.get_text("#active-node")) in cluster.voters and name,
-        "an active voter",
-    )
+    voter = wait_for_active_voter(cluster, page)
     cluster.signal_nodes([voter], signal.SIGSTOP)
     page.wait_for_text("#cluster-state", "Not redundant")
     page.wait_for_text("#nodes", f"{voter}Unreachable")
