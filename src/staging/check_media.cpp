@@ -15,7 +15,7 @@ void add_run(DamagedFile& file, const Extent& run) {
   const std::uint64_t last = run.first.index + run.count_chunks() - 1;
   if (!file.ranges.empty() && file.ranges.back().second + 1 == run.first.index) {
     file.ranges.back().second = last;
-  } else if (file.ranges.size() < DamagedFile::kMaxRangeCount) {
+  } else {
     file.ranges.emplace_back(run.first.index, last);
   }
 }

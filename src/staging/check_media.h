@@ -5,9 +5,6 @@
 namespace cuelock {
 
 struct DamagedFile {
-  /// Bounds `ranges`; `chunk_count` includes the chunks beyond them.
-  static constexpr std::size_t kMaxRangeCount = 100;
-
   NodeId player;
   std::filesystem::path path;
   std::string cause;

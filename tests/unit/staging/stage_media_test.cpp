@@ -162,5 +162,17 @@ TEST_F(StageMediaTest, CheckNamesTheDamagedChunksOfEachPlayer) {
                                     ElementsAre(FieldsAre(3, 3), FieldsAre(60, 149)))));
 }
 
+TEST_F(StageMediaTest, CheckNamesEveryDamagedChunk) {
+  constexpr std::size_t kRangeCount = 120;
+  add_source("clip.mov", 2 * kRangeCount * kChunkBytes);
+  const MediaVersion version = stage_source().value().manifest.compute_version();
+  const fs::path path = get_path(players[0], 2, version);
+  std::string bytes = read_file(path).value();
+  for (std::size_t index = 0; index < kRangeCount; ++index) ++bytes.at(2 * index * kChunkBytes);
+  write_file(path, bytes);
+  EXPECT_EQ(check_media(config, players, version, ignore_progress).value().at(0).ranges.size(),
+            kRangeCount);
+}
+
 }  // namespace
 }  // namespace cuelock
