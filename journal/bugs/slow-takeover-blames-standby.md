@@ -11,4 +11,9 @@ last message that its player received, in the protocol and in the frame log. Tha
 message names both causes. Excusing a standby whose records were already stale before the failure was considered and
 rejected: it would also excuse a player that never follows the fence, which is the defect that this check exists for.
 
+A smaller change was examined and not built. The sink asks again for a record that it lacks, and a standby that hears this
+sends its record again; the sink could log that copy, which it now discards. But a player that ignores the sink by a defect
+sends no copy either, and no recording of 0.1.0 has any, so the check would pass both. The blank ticks that the
+violation reports are real in every case.
+
 **Test.** `KnownBugTickChecks.DoesNotBlameAStandbyThatCouldNotReceive`.
