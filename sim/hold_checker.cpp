@@ -12,8 +12,11 @@ HoldChecker::HoldChecker(Cluster& cluster)
 void HoldChecker::observe_message(NodeId sender, NodeId /*destination*/, const Message& message,
                                   std::optional<GlobalTime> /*arrival*/) {
   if (const auto* report = std::get_if<PlayerReport>(&message)) {
-    auto& held_index = held_indexes_[rig_.get_surface(sender).value];
-    held_index = std::max(held_index, report->held.index);
+    const auto surface = rig_.get_surface(sender);
+    auto& held_index = held_indexes_[surface.value];
+    if (report->held.index <= held_index) return;
+    held_index = report->held.index;
+    hold_frames_[surface.value][held_index] = report->rendered_frame;
   } else if (const auto* release = std::get_if<ReleaseReport>(&message)) {
     releases_.try_emplace(release->release.index, held_indexes_);
   }
@@ -27,7 +30,12 @@ void HoldChecker::observe_reply(const Attempt& attempt) {
   const auto release = releases_.lower_bound(reply.log_index);
   for (const auto surface : required_surfaces.to_vector()) {
     if (release != releases_.end() && release->second[surface.value] >= reply.log_index) continue;
-    if (std::ranges::count(reply.failed_surfaces, surface) > 0 && is_kept(reply.log_index))
+    // A kept entry is released without a hold. Its surface holds it by its frame, or is named.
+    const auto& frames = hold_frames_[surface.value];
+    const auto hold = frames.lower_bound(reply.log_index);
+    const bool is_held_in_time = hold != frames.end() && hold->second <= reply.assigned_frame;
+    if ((is_held_in_time || std::ranges::count(reply.failed_surfaces, surface) > 0) &&
+        is_kept(reply.log_index))
       continue;
     throw Violation("P1: cue {} was decided without a release after a hold by {}",
                     attempt.request.request_id, rig_.surfaces[surface.value].name);

@@ -30,6 +30,8 @@ class HoldChecker final : public Observer {
   const Cluster& cluster_;
   const Rig& rig_;
   HeldIndexes held_indexes_;
+  /// By surface, for each increase of its held index: the frame that the player was rendering.
+  std::vector<std::map<LogIndex, ShowFrame>> hold_frames_{rig_.surfaces.size()};
   /// By release index: `held_indexes_` when the sink first announced that release.
   std::map<LogIndex, HeldIndexes> releases_;
 };

@@ -99,16 +99,28 @@ void add_media_alarms(const ClusterStatus& status, const Rig& rig, std::vector<A
             "intact copy: stage the version again.");
 }
 
-void add_miss_alarm(const RecentMisses& misses, const Rig& rig, std::vector<Alarm>& alarms) {
-  if (misses.cues.empty()) return;
+std::string describe_misses(const std::vector<CueMiss>& cues, const Rig& rig) {
   std::vector<std::string> descriptions;
-  descriptions.reserve(misses.cues.size());
-  for (const auto& cue : misses.cues) descriptions.push_back(describe_miss(cue, rig));
-  alarms.push_back(
-      {"cue_missed",
-       fmt::format("Cues that were not shown on their frames: {}. The last: {}. Each is in "
-                   "effect once the picture returns, so do not fire it again.",
-                   misses.count, fmt::join(descriptions, "; "))});
+  descriptions.reserve(cues.size());
+  for (const auto& cue : cues) descriptions.push_back(describe_miss(cue, rig));
+  return fmt::format("{}", fmt::join(descriptions, "; "));
+}
+
+void add_miss_alarms(const RecentMisses& misses, const Rig& rig, std::vector<Alarm>& alarms) {
+  if (!misses.cues.empty()) {
+    alarms.push_back(
+        {"cue_missed",
+         fmt::format("Cues that were not shown on their frames: {}. The last: {}. Each is in "
+                     "effect once the picture returns, so do not fire it again.",
+                     misses.count, describe_misses(misses.cues, rig))});
+  }
+  if (!misses.unverified_cues.empty()) {
+    alarms.push_back(
+        {"cue_unverified",
+         fmt::format("Cues that may have missed their frames when the sink lost power and its "
+                     "disk: {}. The last: {}. Each is in effect, so do not fire it again.",
+                     misses.unverified_count, describe_misses(misses.unverified_cues, rig))});
+  }
 }
 
 void add_mute_alarm(MuteState mute, std::vector<Alarm>& alarms) {
@@ -245,7 +257,7 @@ std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node, const R
                       "Free space on the sink's disk or replace it. If its log reports a read "
                       "error, restart the sink after the show."});
   }
-  add_miss_alarm(status.misses, rig, alarms);
+  add_miss_alarms(status.misses, rig, alarms);
   add_mute_alarm(status.mute, alarms);
   if (status.show) add_show_alarms(*status.show, rig, alarms);
   if (asset_alarm) alarms.push_back(*asset_alarm);

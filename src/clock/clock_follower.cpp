@@ -88,7 +88,7 @@ bool ClockFollower::accept_slow_sample(const ClockSample& sample) {
 void ClockFollower::receive_reply(const Origin& origin, const ClockReply& reply) {
   const bool from_sink = origin.node == context_.rig.get_sink();
   if (from_sink && reply.bound.era == bound_.era && !reply.bound.precedes(bound_))
-    bound_.presented_time = std::max(bound_.presented_time, reply.bound.presented_time);
+    bound_.merge_presented_tick(reply.bound);
   if (!reply.locked || reply.prober != context_.incarnation) return;
   if (from_sink ? reply.bound.sink_generation < bound_.sink_generation
                 : reply.bound.precedes(bound_))

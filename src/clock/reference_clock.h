@@ -25,8 +25,9 @@ class ReferenceClock {
   void poll();
   /// Starts a new era if the running clock is before `reached_time`, and returns whether it did.
   [[nodiscard]] bool skip_past(ShowTime reached_time);
-  void set_presented_tick(ShowFrame tick) {
+  void set_presented_tick(ShowFrame tick, LogPosition release) {
     bound_.presented_time = context_.rig.frame_rate.get_frame_start(tick);
+    bound_.presented_release = release;
   }
   /// Sends the last presented tick to `nodes`, which otherwise learn it with their next probe.
   void send_presented_time(const std::vector<NodeId>& nodes);

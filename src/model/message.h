@@ -33,6 +33,8 @@ struct ClockBound {
   std::optional<WallTime> wall_origin;
   /// The start of the last tick that a sink is known to have presented.
   ShowTime presented_time;
+  /// That sink had released no more at `presented_time`. Empty if this is unknown.
+  LogPosition presented_release;
 
   /// A replaced sink may start an era at any time, but that era precedes its successor's.
   [[nodiscard]] bool precedes(const ClockBound& other) const {
@@ -44,17 +46,24 @@ struct ClockBound {
     return !precedes(other) && era > other.era && era >= other.presented_time;
   }
   void copy_era(const ClockBound& other) {
-    const bool is_same_era = !precedes(other) && !other.precedes(*this);
-    *this = {other.era, other.supersedes(*this) ? other.limit : limit, other.sink_generation,
-             era == other.era ? wall_origin : std::nullopt,
-             std::max(other.presented_time, is_same_era ? presented_time : ShowTime())};
+    const auto previous = *this;
+    *this = other;
+    if (!other.supersedes(previous)) limit = previous.limit;
+    wall_origin = era == previous.era ? previous.wall_origin : std::nullopt;
+    if (!precedes(previous) && !previous.precedes(*this)) merge_presented_tick(previous);
+  }
+  void merge_presented_tick(const ClockBound& other) {
+    if (other.presented_time <= presented_time) return;
+    presented_time = other.presented_time;
+    presented_release = other.presented_release;
   }
   /// Keeps the later era and the highest valid limit.
   void merge_bound(const ClockBound& other) {
     if (!supersedes(other)) limit = std::max(limit, other.limit);
     if (!other.precedes(*this)) copy_era(other);
   }
-  /// Ignores `presented_time`, which is stored with the next write and must not cause one per tick.
+  /// Ignores the presented tick, which is stored with the next write and must not cause one per
+  /// tick.
   bool operator==(const ClockBound& other) const {
     return era == other.era && limit == other.limit && sink_generation == other.sink_generation &&
            wall_origin == other.wall_origin;
@@ -201,6 +210,9 @@ struct ReleaseReport {
   /// The sink has no marker, so an earlier one may have released more than `release`.
   bool is_release_unknown = false;
   std::int64_t sequence = 0;
+  /// With `is_release_unknown`: the last tick known of an earlier sink, as in ClockBound.
+  ShowTime presented_time;
+  LogPosition presented_release;
 
   bool operator==(const ReleaseReport&) const = default;
 };

@@ -68,6 +68,9 @@ struct RecentMisses {
   std::int64_t count = 0;
   /// The last few, oldest first.
   std::vector<CueMiss> cues;
+  /// The same for the cues that a sink may have shown just before it lost its marker and disk.
+  std::int64_t unverified_count = 0;
+  std::vector<CueMiss> unverified_cues;
   bool operator==(const RecentMisses&) const = default;
 };
 

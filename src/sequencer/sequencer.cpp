@@ -268,9 +268,23 @@ void Sequencer::start_round() {
   request_ = {.leader = context_.id, .round = {get_term(), request_.round.counter + 1}};
 }
 
+LogIndex Sequencer::find_release_limit(const ReleaseReport& report) const {
+  const auto release = report.presented_release;
+  if (release == LogPosition() || !store_.get_log().contains(release)) return offered_index_;
+  // A request whose frame was presented without it had missed its cutoff, and blocked later ones.
+  const auto tick = context_.rig.frame_rate.get_frame_at(report.presented_time);
+  for (const auto& undecided : ledger_.get_state().undecided) {
+    if (undecided.index > std::max(release.index, release_index_) &&
+        undecided.assigned_frame <= tick)
+      return std::min(offered_index_, undecided.index - 1);
+  }
+  return offered_index_;
+}
+
 void Sequencer::append_reschedule(const ReleaseReport& report) {
   if (report.is_release_unknown) {
-    if (const auto kept = store_.get_log().find_last_timed(release_index_, offered_index_))
+    const auto limit = find_release_limit(report);
+    if (const auto kept = store_.get_log().find_last_timed(release_index_, limit))
       release_index_ = kept->index;
   }
   auto reschedule = make_reschedule(release_index_, miss_count_, get_stamp_inputs());

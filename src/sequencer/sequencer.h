@@ -47,6 +47,8 @@ class Sequencer {
   void stamp_requests(const ForwardedRequests& requests, const StampInputs& inputs);
   void append_request(Request request, const ForwardedRequests& source, const StampInputs& inputs);
   void start_round();
+  /// The highest index that the predecessors of a sink without a marker may have released.
+  [[nodiscard]] LogIndex find_release_limit(const ReleaseReport& report) const;
   void append_reschedule(const ReleaseReport& report);
   void append_outcome(Outcome outcome);
   void update_optional_surfaces();

@@ -30,8 +30,9 @@ MissTracker::MissTracker(NodeContext& context, SinkStore& store, ConfirmationTra
       confirmations_(confirmations),
       checked_tick_(store.get_checked_tick()) {}
 
-void MissTracker::observe_clock_start(ShowTime presented_time) {
+void MissTracker::observe_clock_start(ShowTime presented_time, ShowTime unverified_time) {
   if (presented_time == ShowTime()) return;
+  unverified_tick_ = context_.rig.frame_rate.get_frame_at(unverified_time);
   checked_tick_ =
       std::max(checked_tick_, std::optional(context_.rig.frame_rate.get_frame_at(presented_time)));
 }
@@ -61,7 +62,8 @@ void MissTracker::check_observation(const Observation& observation, ShowFrame ti
   const auto& [execution, presented, out_of_service] = observation;
   const auto surfaces = get_executed_surfaces(execution) - presented;
   if (surfaces.empty()) return;
-  if (execution.stamped) confirmations_.record_miss(execution.key.index, surfaces);
+  if (execution.stamped && execution.key.frame > unverified_tick_)
+    confirmations_.record_miss(execution.key.index, surfaces);
   if (!(execution.stamped && has_steps(*execution.stamped)) &&
       !(surfaces - out_of_service).empty()) {
     add_miss(execution, surfaces - out_of_service);
@@ -83,14 +85,15 @@ void MissTracker::check_projected_cues(const Log& log, ShowFrame tick) {
 }
 
 void MissTracker::add_miss(const ExecutedCue& execution, const SurfaceSet& surfaces) {
-  new_misses_.push_back({execution.key.frame, execution.key.index,
-                         execution.stamped ? execution.stamped->request.request_id : "",
-                         execution.list, execution.step ? execution.step->cue_number : "",
-                         surfaces});
-  auto& [count, cues] = store_.get_hard_state().misses;
-  ++count;
+  auto& misses = store_.get_hard_state().misses;
+  const bool is_unverified = execution.key.frame <= unverified_tick_;
+  ++(is_unverified ? misses.unverified_count : misses.count);
+  auto& cues = is_unverified ? misses.unverified_cues : misses.cues;
   if (cues.size() == kMaxRecentCueCount) cues.erase(cues.begin());
-  cues.push_back(new_misses_.back());
+  cues.push_back({execution.key.frame, execution.key.index,
+                  execution.stamped ? execution.stamped->request.request_id : "", execution.list,
+                  execution.step ? execution.step->cue_number : "", surfaces});
+  if (!is_unverified) new_misses_.push_back(cues.back());
 }
 
 }  // namespace cuelock

@@ -11,8 +11,9 @@ class MissTracker {
  public:
   MissTracker(NodeContext& context, SinkStore& store, ConfirmationTracker& confirmations);
 
-  /// `presented_time` is that of the other nodes, which may know more than an old disk.
-  void observe_clock_start(ShowTime presented_time);
+  /// `presented_time` is that of the other nodes, which may know more than an old disk. An earlier
+  /// sink may have presented the later cues up to `unverified_time`.
+  void observe_clock_start(ShowTime presented_time, ShowTime unverified_time);
   /// `executions` are all since the last presented tick, or since the snapshot. Projected cues are
   /// checked when there is a `complete_log`.
   void observe_tick(ShowFrame tick, std::span<const ExecutedCue> executions,
@@ -42,6 +43,7 @@ class MissTracker {
   ConfirmationTracker& confirmations_;
   /// The cues up to here were checked, possibly by an earlier process. Unset if that is unknown.
   std::optional<ShowFrame> checked_tick_;
+  ShowFrame unverified_tick_;
   std::vector<CueMiss> new_misses_;
   /// A player's projection does not tell which surfaces a cue addresses.
   std::vector<Observation> projected_cues_;

@@ -181,7 +181,8 @@ void Sink::start_ticks() {
   switcher_.reset_fences(Epoch(clock_.is_first_start() ? 0 : 2 * open_tick_.value));
   control_.observe_clock_start();
   panics_.observe_clock_start(open_tick_);
-  misses_.observe_clock_start(clock_.get_previous_presented_time());
+  misses_.observe_clock_start(clock_.get_bound().presented_time,
+                              clock_.get_previous_presented_time());
 }
 
 void Sink::follow_log() {
@@ -243,7 +244,7 @@ bool Sink::is_warm_up_over() {
 SurfaceSet Sink::present_tick(Duration lateness) {
   const auto release = store_.get_release();
   store_.write_marker(release, open_tick_);
-  clock_.set_presented_tick(open_tick_);
+  clock_.set_presented_tick(open_tick_, release);
 
   const bool is_late = lateness > context_.rig.frame_rate.get_period();
   auto records =
@@ -326,10 +327,20 @@ void Sink::report_to_voters() {
   const bool knows_results =
       has_current_release() &&
       feed_.get_partial_index() <= std::max(request.decided_index, timeline_.get_decided_index());
-  leader_link_.send_report(
-      {request.round, context_.incarnation, clock_.get_bound().era, can_run_cues(), release,
-       knows_results ? confirmations_.get_outcome(request.decided_index, stored_index) : Outcome(),
-       get_dark_surfaces(), !store_.get_marked_tick()});
+  ReleaseReport report{
+      request.round,
+      context_.incarnation,
+      clock_.get_bound().era,
+      can_run_cues(),
+      release,
+      knows_results ? confirmations_.get_outcome(request.decided_index, stored_index) : Outcome(),
+      get_dark_surfaces(),
+      !store_.get_marked_tick()};
+  if (report.is_release_unknown) {
+    report.presented_time = clock_.get_bound().presented_time;
+    report.presented_release = clock_.get_bound().presented_release;
+  }
+  leader_link_.send_report(std::move(report));
   if (context_.check_interval(next_media_report_time_, kMediaReportInterval))
     media_table_.send_to_voters();
   if (context_.check_interval(next_status_time_, kStatusInterval)) {

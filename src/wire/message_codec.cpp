@@ -57,7 +57,7 @@ CUELOCK_SCHEMA(Round, term, counter)
 CUELOCK_SCHEMA(ReleaseRequest, leader, round, sink_incarnation, reschedule_index, limit,
                decided_index, out_of_service, healthy_voters, sequence, logged_frame)
 CUELOCK_SCHEMA(ReleaseReport, round, sink_incarnation, clock_era, presenting, release, outcome,
-               dark_surfaces, is_release_unknown, sequence)
+               dark_surfaces, is_release_unknown, sequence, presented_time, presented_release)
 CUELOCK_SCHEMA(SurfaceStatus, epoch, takeover_frame, on_air, standby, dark, content_differs,
                blocks_cues, drained)
 CUELOCK_SCHEMA(SinkStatus, release, term, presenting, frame_log_failing, surfaces, sent_at, mute,

@@ -94,9 +94,10 @@ struct Schema<LogSlice> {
   static void visit_fields(LogSlice& slice, FieldReader& reader);
 };
 
-CUELOCK_SCHEMA(ClockBound, era, limit, sink_generation, wall_origin, presented_time)
+CUELOCK_SCHEMA(ClockBound, era, limit, sink_generation, wall_origin, presented_time,
+               presented_release)
 CUELOCK_SCHEMA(CueMiss, frame, log_index, request_id, list, cue_number, surfaces)
-CUELOCK_SCHEMA(RecentMisses, count, cues)
+CUELOCK_SCHEMA(RecentMisses, count, cues, unverified_count, unverified_cues)
 CUELOCK_SCHEMA(RegisterVersion, sink_generation, era, time)
 CUELOCK_SCHEMA(RegisterWrite, target, version, value, writer, uncertainty)
 CUELOCK_SCHEMA(OutputRegisters::Table, writes)

@@ -110,6 +110,13 @@ TEST_F(StatusJson, NamesASurfaceThatHoldsNothingAndEachMissedCue) {
                           match_alarm("cue_missed", "cue 2 of main at frame 7 on surface-1")));
 }
 
+TEST_F(StatusJson, NamesEachUnverifiedCue) {
+  status.misses = {.unverified_count = 1,
+                   .unverified_cues = {{ShowFrame(7), LogIndex(3), "a", "", "", {SurfaceId(1)}}}};
+  EXPECT_THAT(list_alarms(status, voter, rig),
+              ElementsAre(match_alarm("cue_unverified", "request \"a\" at frame 7")));
+}
+
 TEST_F(StatusJson, SuppressesSurfaceAlarmsWithoutTheSink) {
   status.presenting = false;
   status.surfaces[1] = {.dark = true};

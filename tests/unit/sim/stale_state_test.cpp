@@ -180,14 +180,14 @@ TEST_F(KnownBugStaleStateTest, ClockIsCorrectedAfterAShortRunOnAnotherHost) {
   EXPECT_GT(last_tick_, tick);
 }
 
-TEST_F(KnownBugStaleStateTest, MissJustAfterAPowerLossIsReportedWithoutTheSinksDisk) {
-  ASSERT_THAT(send_request(make_scheduled_cue(6)), is_acknowledged());
+TEST_F(StaleStateTest, MissJustAfterAPowerLossIsReportedAsUnverifiedWithoutTheSinksDisk) {
+  const auto request = make_scheduled_cue(6);
+  ASSERT_THAT(send_request(request), is_acknowledged());
   cut_power(nodes_);
   get_disk(sink_).replace_content({});
   resume_presentation(nodes_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status(sink_).misses.count, 1)
-                              << "journal/bugs/shown-cue-reported-missed.md",
-                          "journal/bugs/shown-cue-reported-missed.md");
+  EXPECT_THAT(get_status(sink_).misses.unverified_cues,
+              testing::ElementsAre(testing::Field(&CueMiss::request_id, request.request_id)));
 }
 
 TEST_F(StaleStateTest, SinkDiscardsAStaleMarkerOfTheSameEra) {

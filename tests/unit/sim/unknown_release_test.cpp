@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "sim/hold_checker.h"
 #include "sim/show_scenario.h"
 
 namespace cuelock::sim {
@@ -22,6 +23,9 @@ class UnknownReleaseTest : public ShowScenario {
   }
   void prevent_release() { drop_messages(voters_, {sink_}, is_message<ReleaseRequest>, 100ms); }
 
+  /// No other node learns which ticks the sink presents before the power loss.
+  void hide_presented_ticks() { drop_messages({sink_}, nodes_, is_message<ClockReply>, 100ms); }
+
   std::int64_t shown_cue_count_ = 0;
 };
 
@@ -39,6 +43,7 @@ TEST_F(UnknownReleaseTest, ShownCueIsNeitherMovedNorRefused) {
 
 TEST_F(UnknownReleaseTest, CueThatWasNotShownIsUnconfirmedAndInEffect) {
   prevent_release();
+  hide_presented_ticks();
   const auto reply = send_before_power_loss(make_cue(), 100ms);
   ASSERT_EQ(shown_cue_count_, 0);
   EXPECT_EQ(reply.status, ReplyStatus::kUnconfirmed);
@@ -51,6 +56,7 @@ TEST_F(UnknownReleaseTest, CancelIsUnconfirmedIfTheFrameOfItsTargetHasPassed) {
     const auto target = make_scheduled_cue(5);
     ASSERT_THAT(send_request(target), is_on_time());
     if (!is_released) prevent_release();
+    hide_presented_ticks();
     const auto reply = send_before_power_loss(make_request(Cancel{target.request_id}), 100ms);
     ASSERT_EQ(shown_cue_count_, is_released ? 0 : 1);
     EXPECT_EQ(reply.status, ReplyStatus::kUnconfirmed);
@@ -62,12 +68,76 @@ TEST_F(UnknownReleaseTest, CancelIsUnconfirmedIfTheFrameOfItsTargetHasPassed) {
   }
 }
 
-using KnownBugUnknownReleaseTest = UnknownReleaseTest;
-
-TEST_F(KnownBugUnknownReleaseTest, UnreleasedCancelDoesNotUndoAShownCue) {
+TEST_F(UnknownReleaseTest, UnreleasedCancelDoesNotUndoAShownCue) {
   const auto target = make_scheduled_cue(5);
   ASSERT_THAT(send_request(target), is_on_time());
   prevent_release();
+  const auto reply = send_before_power_loss(make_request(Cancel{target.request_id}), 100ms);
+  ASSERT_EQ(shown_cue_count_, 1);
+  EXPECT_THAT(reply, is_refused(RefusalReason::kCancelTooLate));
+  advance_time(2s);
+  EXPECT_EQ(presented_record_.cue_sequence, 1);
+}
+
+TEST_F(UnknownReleaseTest, ReleasedCancelStaysInEffectBeforeAnUnreleasedOne) {
+  const std::array targets{make_scheduled_cue(20), make_scheduled_cue(20)};
+  for (const auto& target : targets) ASSERT_THAT(send_request(target), is_on_time());
+  cluster_->get_network().add_fault({sink_}, voters_, {.loss_percent = 100}, 500ms);
+  cluster_->submit_request(get_leader(), make_request(Cancel{targets[0].request_id}));
+  advance_time(20ms);
+  cut_links(voters_, {sink_}, 480ms);
+  cluster_->submit_request(get_leader(), make_request(Cancel{targets[1].request_id}));
+  advance_time(480ms);
+  const auto shown_record = presented_record_;
+  ASSERT_EQ(shown_record.cue_sequence, 1);
+  cut_power({sink_});
+  get_disk(sink_).replace_content({});
+  start_nodes({sink_});
+  advance_time(2s);
+  EXPECT_GT(presented_record_.show_frame, shown_record.show_frame);
+  EXPECT_EQ(presented_record_.history_hash, shown_record.history_hash);
+}
+
+TEST_F(UnknownReleaseTest, UnreleasedPanicDoesNotUndoAShownCueAfterAPowerLossOfTheRig) {
+  ASSERT_THAT(send_request(make_scheduled_cue(10)), is_on_time());
+  cut_links(voters_, {sink_}, 300ms);
+  cluster_->submit_request(get_leader(), make_transport(TransportVerb::kPanic));
+  advance_time(300ms);
+  ASSERT_EQ(presented_record_.cue_sequence, 1);
+  cut_power(nodes_);
+  start_nodes(nodes_);
+  advance_time(5s);
+  EXPECT_GE(presented_record_.cue_sequence, 1);
+  EXPECT_EQ(get_status(sink_).misses.count, 0);
+}
+
+class KeptCueCheckerTest : public UnknownReleaseTest {
+ protected:
+  void TearDown() override {}
+};
+
+TEST_F(KeptCueCheckerTest, HoldCheckerRequiresAHoldByTheFrame) {
+  const auto reply = send_before_power_loss(make_cue(), 100ms);
+  auto attempt = cluster_->get_attempts().back();
+  attempt.reply->status = ReplyStatus::kAcknowledged;
+  attempt.reply->failed_surfaces.clear();
+  const auto check_hold = [&](ShowFrame frame) {
+    HoldChecker checker(*cluster_);
+    for (const auto player : players_)
+      checker.observe_message(player, sink_, PlayerReport{{{}, reply.log_index}, {}, frame}, {});
+    checker.observe_reply(attempt);
+  };
+  EXPECT_NO_THROW(check_hold(reply.assigned_frame));
+  EXPECT_THROW(check_hold(reply.assigned_frame + 1), Violation);
+}
+
+using KnownBugUnknownReleaseTest = UnknownReleaseTest;
+
+TEST_F(KnownBugUnknownReleaseTest, CancelDoesNotUndoACueThatOnlyTheLostSinkKnewAsShown) {
+  const auto target = make_scheduled_cue(5);
+  ASSERT_THAT(send_request(target), is_on_time());
+  prevent_release();
+  hide_presented_ticks();
   send_before_power_loss(make_request(Cancel{target.request_id}), 100ms);
   ASSERT_EQ(shown_cue_count_, 1);
   advance_time(2s);
