@@ -76,8 +76,8 @@ constexpr auto kReasons = std::to_array<ReasonDescription>({
      "wait until the cue has run, then activate with a new request_id. To empty a layer, use "
      "`--force`."},
     {RefusalReason::kAmbiguousRetry, "ambiguous_retry", 409,
-     "The same request was logged just before the performance changed, and a voter that may have "
-     "answered it has failed, so it is not run again. If it is not a retry, use a new request_id."},
+     "The same request was logged just before the performance changed, and its answer may have "
+     "been lost, so it is not run again. If it is not a retry, use a new request_id."},
     {RefusalReason::kUnknownGroup, "unknown_group", 404,
      "A show load has removed a surface group that the request names. Check it against `cuelock "
      "show export`, then send it with a new request_id."},

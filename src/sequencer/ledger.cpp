@@ -177,6 +177,8 @@ void Ledger::apply_operation(StampedRequest& stamped) {
   if (has_verb(request, is_panic) && stamped.received_frame >= state_.stamped_panic.first)
     state_.stamped_panic = {stamped.received_frame, stamped.forward_id};
   record.set_reply(stamped, ReplyStatus::kUnconfirmed);
+  if (stamped.request_scope == kPermanentScope)
+    state_.last_performance_command_index = position_.index;
   record.sets_levels = !list_level_actions(stamped).empty();
   if (request.is_immediate()) {
     state_.minimum_frame = std::max(state_.minimum_frame, stamped.assigned_frame);

@@ -78,6 +78,8 @@ struct LedgerState {
   std::vector<ShowFrame> scope_end_frames{ShowFrame()};
   /// The scope that the last start of a performance began.
   std::int64_t performance_scope = 0;
+  /// The last start or end of a performance that was stamped.
+  LogIndex last_performance_command_index;
   /// The last media switch, anchor, or command that starts or stops the timecode chase.
   LogIndex last_chase_input_index;
   /// The latest received frame of the decided requests that start playback, and of the panics.

@@ -94,8 +94,7 @@ std::vector<ForwardedRequests> Gateway::poll(const View& view) {
   bool forwards_again = leader_changed;
   const auto answered = std::remove_if(first, attempts_.end(), [&](Attempt& attempt) {
     if (forwards_again) attempt.next_forward_time = kDistantPast;
-    const bool was_unclassified =
-        attempt.report_deadline != kDistantFuture && attempt.matched_index == LogIndex();
+    const bool was_unclassified = attempt.may_be_predecessor && attempt.matched_index == LogIndex();
     auto reply = advance_attempt(attempt);
     // The leader holds the attempts that name this one as predecessor, and never gets a retry.
     if (was_unclassified && attempt.matched_index != LogIndex()) forwards_again = true;
@@ -198,7 +197,7 @@ Gateway::RecordMatch Gateway::match_record(Attempt& attempt) const {
     if (kind == kUnknown && ledger_.find_record(id_hash, scope + 1) == nullptr)
       return {ledger_.find_record(id_hash, scope)};
     attempt.scope = scope + 1;
-    attempt.is_ambiguous = kind == kAmbiguous;
+    if (kind != kReuse) attempt.is_ambiguous = true;
   }
   return {};
 }
@@ -237,7 +236,11 @@ void Gateway::await_reports(Attempt& attempt, const RequestRecord& record) {
     if (has_scope_ended)
       attempt.report_deadline = std::min(attempt.report_deadline, context_.now + kReportTimeout);
   }
-  if (has_scope_ended && waiting_time < kMaxClassificationWait) {
+  // While a change of performance is undecided here, the other voters may have decided it.
+  const auto& state = ledger_.get_state();
+  if (has_scope_ended || state.last_performance_command_index > state.decided_index)
+    attempt.may_be_predecessor = true;
+  if (attempt.may_be_predecessor && waiting_time < kMaxClassificationWait) {
     last_unlogged_sequence_ = attempt.sequence;
   } else {
     attempt.may_be_passed = true;

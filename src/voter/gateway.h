@@ -73,6 +73,8 @@ class Gateway {
     LogIndex matched_index;
     /// Later attempts may have been logged without waiting for this one.
     bool may_be_passed = false;
+    /// It may be a new request, so later attempts wait for its classification.
+    bool may_be_predecessor = false;
     bool is_ambiguous = false;
     bool is_superseded = false;
     /// Until then, it waits for every voter to tell whether it has answered an earlier request.

@@ -56,7 +56,7 @@ bool RetryClassifier::is_show_confirmed(LogIndex show_index, LocalTime time) con
 RetryClassifier::AttemptKind RetryClassifier::classify_attempt(const RequestRecord& record,
                                                                LocalTime arrival,
                                                                bool awaits_all_voters) const {
-  if (get_answer_time(record.log_index) <= arrival) return AttemptKind::kReuse;
+  if (get_answer_time(record.log_index) <= arrival) return AttemptKind::kAmbiguous;
   // The voters that knew of no answer at `arrival`, and those of them that have run since `record`.
   std::size_t negative_count = 0;
   std::size_t informed_count = 0;
@@ -65,7 +65,7 @@ RetryClassifier::AttemptKind RetryClassifier::classify_attempt(const RequestReco
       const auto found = report.answers.find(record.log_index);
       if (found == report.answers.end()) continue;
       const auto [time, is_answered] = found->second;
-      if (is_answered && time <= arrival) return AttemptKind::kReuse;
+      if (is_answered && time <= arrival) return AttemptKind::kAmbiguous;
       if (time < arrival) continue;
     }
     ++negative_count;
@@ -90,7 +90,7 @@ void RetryClassifier::send_messages(std::int64_t scope) {
       context_.multicast_message(peers_, RetryQuery{context_.now, std::move(indexes)});
     });
   }
-  // With these announcements, an id can be reused even if the voter that answered has failed since.
+  // With these announcements, an attempt need not wait for a voter that has answered and failed.
   if (!new_answers_.empty()) {
     send_in_chunks(new_answers_, [&](std::vector<LogIndex> answers) {
       context_.multicast_message(peers_, RetryReport{std::move(answers)}, Delivery::kDeferred);

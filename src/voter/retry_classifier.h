@@ -8,9 +8,9 @@
 
 namespace cuelock {
 
-/// Decides whether an attempt that equals a logged request is its retry, or a new request that
-/// reuses the id. It is a reuse if the performance has changed, and a client had been given the
-/// final answer before the attempt arrived.
+/// Decides whether an attempt that equals a recent logged request is its retry. It may instead be
+/// a new request that reuses the id if the performance has changed, and a voter had sent the final
+/// answer before the attempt arrived. No voter knows whether the client received that answer.
 ///
 /// One voter knows neither: its log may lag, and any voter may have answered. So it asks the
 /// others.
@@ -20,7 +20,7 @@ class RetryClassifier {
     kUnknown,  ///< More reports are needed.
     kRetry,
     kReuse,
-    kAmbiguous,  ///< Only a voter that has failed since can have answered.
+    kAmbiguous,  ///< A voter has answered, or one that has failed since may have.
   };
 
   explicit RetryClassifier(NodeContext& context);

@@ -224,7 +224,8 @@ def test_performance_scopes_playheads_and_request_ids(operator):
     operator.acknowledge_command("performance/start", name="Second night")
     performance = operator.get_leader_status()["performance"]
     assert (performance["number"], performance["name"]) == (2, "Second night")
-    reply = operator.resolve_command("go", request_id=request_id)
+    # An equal request could still be a retry, so this one has other content.
+    reply = operator.resolve_command("go", request_id=request_id, delay_frames=5)
     assert reply["log_index"] > first_reply["log_index"]
     expect_sample_cue(operator, reply, 1)
     assert operator.check_recording() == ["1", "2", "1"]

@@ -1,6 +1,9 @@
 """Retries, reused ids and cancels of requests whose records have left a voter's memory."""
 
 import itertools
+import time
+
+from checker.request_scopes import RETRY_WINDOW_S
 
 # A voter keeps the records of its last 16,384 requests in memory.
 HISTORY_CUE_COUNT = 40_000
@@ -26,6 +29,7 @@ def test_old_request_ids_run_once_in_each_performance(history):
     cues = [item.request for item in history.final_attempts.values() if "actions" in item.request]
     history.final_attempts = {first_change.request_id: first_change}
     history.add_request(history.make_command("start_performance"))
+    time.sleep(RETRY_WINDOW_S + 0.1)
     history.add_requests(cues[100::10])
     history.add_history(HISTORY_CUE_COUNT // 2)
     for target, expected_reason in first_round:

@@ -257,6 +257,7 @@ TEST_F(CueListTest, PerformanceResetsPlayheadsAndRequestIdsExceptItsOwn) {
   advance_time(200ms);
   EXPECT_EQ(get_playhead(), 0);
   EXPECT_EQ(compute_playback().positions[0], last_tick_ - first_reply.assigned_frame);
+  advance_time(kRetryWindow);
   EXPECT_GT(send_request(go).log_index, first_reply.log_index);
   send_transport(kEndPerformance);
   EXPECT_EQ(send_request(start), start_reply);

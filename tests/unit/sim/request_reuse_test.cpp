@@ -1,7 +1,5 @@
 // Request ids that are sent on both sides of a change of performance.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/show_scenario.h"
 
 namespace cuelock::sim {
@@ -32,6 +30,7 @@ TEST_F(RequestReuseTest, LaggingVoterRunsAReusedIdAsANewRequest) {
   const auto voter = list_followers().front();
   auto request = make_cue();
   auto previous_reply = send_request(request);
+  advance_time(kRetryWindow + 100ms);
   for (const int max_delay_frames : {60, 61}) {
     drop_messages(voters_, {voter}, is_message<AppendRequest>, 15ms);
     drop_messages({sink_}, {voter}, is_message<SinkStatus>, 15ms);
@@ -47,11 +46,12 @@ TEST_F(RequestReuseTest, LaggingVoterRunsAReusedIdAsANewRequest) {
 
 TEST_F(RequestReuseTest, VoterThatLacksTheFirstRequestTooRunsTheSecond) {
   const auto voter = list_followers().front();
-  const auto request = make_cue();
+  auto request = make_cue();
   drop_messages(voters_, {voter}, is_message<AppendRequest>, 18ms);
   drop_messages({sink_}, {voter}, is_message<SinkStatus>, 18ms);
   const auto first_reply = send_request(request);
   start_performance();
+  ++request.max_delay_frames;
   EXPECT_GT(send_request(request, voter).log_index, first_reply.log_index);
   EXPECT_EQ(count_executed_cues(), 2);
 }
@@ -62,6 +62,7 @@ TEST_F(RequestReuseTest, IdIsAvailableAfterTheVoterThatAnsweredHasFailed) {
   send_request(request, voter);
   kill_nodes({voter});
   start_performance();
+  advance_time(kRetryWindow + 100ms);
   EXPECT_THAT(send_request(request), is_on_time());
   EXPECT_EQ(count_executed_cues(), 2);
 }
@@ -75,7 +76,8 @@ TEST_F(RequestReuseTest, ReusedIdKeepsItsOrderWhileOtherVotersAreQueried) {
   const auto& reused = cluster_->submit_request(get_leader(), request);
   const auto next_reply = send_request(make_cue());
   EXPECT_LT(wait_for_reply(reused).log_index, next_reply.log_index);
-  EXPECT_EQ(count_executed_cues(), 3);
+  EXPECT_THAT(*reused.reply, is_refused(RefusalReason::kAmbiguousRetry));
+  EXPECT_EQ(count_executed_cues(), 2);
 }
 
 TEST_F(RequestReuseTest, RetryOfAnUnconfirmedRequestGetsItsAnswerInTheNextPerformance) {
@@ -143,16 +145,31 @@ TEST_F(RequestReuseTest, CueCannotReuseTheIdOfAPerformanceCommand) {
   EXPECT_THAT(send_request(cue), is_refused(RefusalReason::kRequestIdReused));
 }
 
-using KnownBugRequestReuseTest = RequestReuseTest;
-
-TEST_F(KnownBugRequestReuseTest, RetryAfterALostAnswerAndTheNextStartRunsOnce) {
+TEST_F(RequestReuseTest, RetryAfterALostAnswerAndTheNextStartRunsOnce) {
   const auto request = make_cue();
   send_request(request);
-  start_performance();
+  for (const auto voter : voters_) {
+    start_performance();
+    EXPECT_THAT(send_request(request, voter), is_refused(RefusalReason::kAmbiguousRetry));
+  }
+  EXPECT_EQ(count_executed_cues(), 1);
+}
+
+TEST_F(RequestReuseTest, ReusedIdKeepsItsOrderOnAVoterThatLacksOnlyTheOutcomeOfTheStart) {
+  const auto voter = list_followers().front();
+  auto request = make_cue();
   send_request(request);
-  const auto cue_count = count_executed_cues();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cue_count, 1) << "journal/bugs/retry-across-performances.md",
-                          "journal/bugs/retry-across-performances.md");
+  ++request.max_delay_frames;
+  drop_messages(voters_, {sink_}, is_message<ReleaseRequest>, 4ms);
+  const auto& start =
+      cluster_->submit_request(get_leader(), make_transport(TransportVerb::kStartPerformance));
+  advance_time(4ms);
+  drop_messages(voters_, {voter}, is_message<AppendRequest>, 15ms);
+  wait_for_reply(start);
+  const auto& reused = cluster_->submit_request(voter, request);
+  const auto next_reply = send_request(make_cue(), voter);
+  EXPECT_THAT(wait_for_reply(reused), is_acknowledged());
+  EXPECT_LT(reused.reply->log_index, next_reply.log_index);
 }
 
 }  // namespace
