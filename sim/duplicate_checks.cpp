@@ -100,7 +100,15 @@ class DuplicateRules {
     }
     const bool is_harmless_panic =
         presses.size() == 1 && is_panic(presses[0].operation.verb) && is_last_original_panic_;
+    const bool fires_again =
+        presses.size() == 1 && matches[0] != nullptr && is_undone(presses[0], *matches[0], show);
+    if (!is_refused && (logged.stamped.target_index != LogIndex()) != fires_again)
+      throw Violation("{} has the wrong original, or is a duplicate", describe_request(logged));
+    if (!is_refused && fires_again &&
+        logged.get_operations()[0].cue_number != matches[0]->resolved_cue_number)
+      throw Violation("{} did not fire the cue of its original", describe_request(logged));
     const bool is_duplicate = !presses.empty() && !has_new_panic && !is_harmless_panic &&
+                              !fires_again &&
                               (repeated_go != nullptr || std::ranges::count(matches, nullptr) == 0);
     if (is_refused && !is_duplicate)
       throw Violation("{} was refused, but is no duplicate", describe_request(logged));
@@ -145,6 +153,26 @@ class DuplicateRules {
     /// The first press of each console that it stands for.
     std::map<std::string, Press> presses;
   };
+
+  /// Whether the console of `copy` has stopped `original`, and the original's console has not.
+  [[nodiscard]] bool is_undone(const Press& copy, const Original& original,
+                               const Show& show) const {
+    const auto has_cue = [&](const CueList& list) {
+      return list.name == copy.operation.list &&
+             std::ranges::count(list.cues, original.resolved_cue_number, &ShowCue::number) > 0;
+    };
+    const auto is_stop = [&](const Original& stop) {
+      const auto verb = stop.press.operation.verb;
+      return (verb == TransportVerb::kStop || is_panic(verb)) &&
+             stop.press.logged->position.index > original.press.logged->position.index &&
+             stop.press.get_console() == copy.get_console() &&
+             !stop.presses.contains(original.press.get_console());
+    };
+    return copy.operation.verb == TransportVerb::kGo &&
+           !original.presses.contains(copy.get_console()) &&
+           is_within(original.press, copy, kGroupWindow) &&
+           std::ranges::any_of(show.lists, has_cue) && std::ranges::any_of(originals_, is_stop);
+  }
 
   /// No panic is a copy of one that another console's command has followed.
   void forget_panics(const LoggedRequest& accepted) {

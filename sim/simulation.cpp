@@ -100,6 +100,7 @@ void Simulation::check_show_control() {
     FaderChecker::check_status(interpreter, status);
   }
   check_duplicate_gos(interpreter, resolutions.get_shows(), cluster_.get_rig().frame_rate);
+  press_checker_.check_log(interpreter, resolutions.get_shows());
   check_queued_gos(interpreter, cluster_.get_rig().frame_rate);
   fader_checker_.check_log(interpreter);
   coverage_.trigger_count = timecode_checker_.check_log(interpreter, resolutions.get_shows());

@@ -9,6 +9,7 @@
 #include "sim/fader_checker.h"
 #include "sim/hold_checker.h"
 #include "sim/mute_checker.h"
+#include "sim/press_checker.h"
 #include "sim/takeover_checker.h"
 #include "sim/timecode_checker.h"
 #include "sim/timing_checker.h"
@@ -72,6 +73,7 @@ class Simulation final : private Observer {
   TimingChecker timing_checker_{cluster_};
   TakeoverChecker takeover_checker_{cluster_, timing_checker_};
   MuteChecker mute_checker_{cluster_};
+  PressChecker press_checker_{cluster_};
   FaderChecker fader_checker_{cluster_};
   TimecodeChecker timecode_checker_{cluster_};
   /// Follows the checkers, so that they see a message before a trigger kills its sender.

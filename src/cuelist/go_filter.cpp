@@ -183,6 +183,8 @@ std::optional<GoFilter::Duplicate> GoFilter::find_original(const StampedRequest&
                                                            ShowFrame voter_failure_frame) const {
   const auto operations = list_operations(stamped, show);
   const auto matches = match_operations(operations, show, voter_failure_frame);
+  if (operations.size() == 1 && matches[0] && is_undone(operations[0], *matches[0]))
+    return Duplicate{matches[0]->original_index, {}, recent_gos_[matches[0]->offset].cue_number};
   // A request runs whole or not at all. No GO may fire twice, and no new panic may be lost.
   std::optional<Duplicate> go;
   std::optional<Duplicate> command;
@@ -220,6 +222,23 @@ bool GoFilter::is_ambiguous(const RecentOperation& operation) const {
            return recent.content_hash == operation.content_hash &&
                   std::ranges::any_of(recent.senders, coincides);
          });
+}
+
+bool GoFilter::is_undone(const RecentOperation& operation, const Match& match) const {
+  if (operation.verb != TransportVerb::kGo) return false;
+  const auto& original = recent_gos_[match.offset];
+  const auto& sender = operation.senders.front();
+  const auto& first = original.senders.front();
+  // If the original's console has copied the Stop, both consoles intended to end that cue.
+  const auto is_uncopied_stop = [&](const RecentOperation& stop) {
+    return (stop.verb == TransportVerb::kStop || is_panic(stop.verb)) &&
+           stop.index > original.index && stop.senders.front().console == sender.console &&
+           std::ranges::count(stop.senders, first.console, &Sender::console) == 0;
+  };
+  return std::ranges::count(original.senders, sender.console, &Sender::console) == 0 &&
+         is_within(sender.received_frame, first.received_frame, kBackupWindow) &&
+         (std::ranges::any_of(recent_commands_, is_uncopied_stop) ||
+          std::ranges::any_of(recent_panics_, is_uncopied_stop));
 }
 
 void GoFilter::add_senders(const std::vector<RecentOperation>& operations, const Matches& matches) {

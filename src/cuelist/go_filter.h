@@ -20,6 +20,9 @@ class GoFilter {
     /// The operation, if any, that may be a GO of its own: it names no cue, and no GO coincides
     /// with it. One lost message from each console gives the same input as a late copy.
     std::optional<std::size_t> ambiguous_operation_index;
+    /// Set for a copy of a GO that its console has undone by a new Stop or panic. The copy is not
+    /// refused: it fires this cue, the original's, again.
+    std::string undone_cue_number;
   };
 
   explicit GoFilter(FrameRate frame_rate) : frame_rate_(frame_rate) {}
@@ -81,6 +84,7 @@ class GoFilter {
                                          ShowFrame voter_failure_frame) const;
   [[nodiscard]] LogIndex get_last_original_index(const std::string& console) const;
   [[nodiscard]] bool is_ambiguous(const RecentOperation& operation) const;
+  [[nodiscard]] bool is_undone(const RecentOperation& operation, const Match& match) const;
   void add_senders(const std::vector<RecentOperation>& operations, const Matches& matches);
   void expect_copies(const RecentOperation& operation, std::size_t operation_index,
                      const LoadedShow& show);

@@ -104,7 +104,10 @@ Resolution resolve_cue_number(const TransportOperation& operation, const ShowInp
             resolution ? resolution->operations.front().cue_number : ""}}};
 }
 
-std::optional<Refusal> refuse_duplicate(StampedRequest& stamped, const StampInputs& inputs) {
+/// If `stamped` is a copy that fires its original's cue again, this sets `numbered_go` to that GO.
+std::optional<Refusal> refuse_duplicate(StampedRequest& stamped,
+                                        std::optional<Command>& numbered_go,
+                                        const StampInputs& inputs) {
   const auto show_inputs = inputs.ledger.get_show_inputs();
   const auto failure_frame =
       can_be_retried(stamped.request) ? inputs.voter_failure_frame : ShowFrame();
@@ -112,6 +115,16 @@ std::optional<Refusal> refuse_duplicate(StampedRequest& stamped, const StampInpu
       inputs.ledger.get_state().go_filter.find_original(stamped, show_inputs.show, failure_frame);
   if (!duplicate) return std::nullopt;
   stamped.target_index = duplicate->original_index;
+  if (!duplicate->undone_cue_number.empty()) {
+    auto go = std::get<TransportCommand>(stamped.request.command).operations.front();
+    go.list = show_inputs.show.find_list(go.list, go.cue_number)->name;
+    go.cue_number = duplicate->undone_cue_number;
+    // A load may have removed the cue.
+    if (show_inputs.show.find_list(go.list, go.cue_number) != nullptr) {
+      numbered_go = TransportCommand{{std::move(go)}};
+      return std::nullopt;
+    }
+  }
   stamped.target_frame = failure_frame;
   if (const auto index = duplicate->ambiguous_operation_index) {
     stamped.resolution = std::make_shared<Resolution>(resolve_cue_number(
@@ -249,7 +262,8 @@ Operation stamp_request(Request request, const ForwardedRequests& source,
   if (!expand_groups(stamped.request, ledger.shows.get_loaded()->get_show().surface_groups))
     return RefusedRequest{std::move(stamped), {RefusalReason::kUnknownGroup}};
 
-  if (const auto refusal = refuse_duplicate(stamped, inputs))
+  std::optional<Command> numbered_go;
+  if (const auto refusal = refuse_duplicate(stamped, numbered_go, inputs))
     return RefusedRequest{std::move(stamped), *refusal};
 
   if (const auto reason = check_panic_order(stamped, source, inputs);
@@ -258,7 +272,7 @@ Operation stamp_request(Request request, const ForwardedRequests& source,
 
   auto refusal =
       std::visit([&](const auto& command) { return stamp_command(command, stamped, inputs); },
-                 stamped.request.command);
+                 numbered_go ? *numbered_go : stamped.request.command);
   if (!refusal && has_asset_index_conflict(stamped.request, ledger))
     refusal = Refusal{RefusalReason::kAssetIndexConflict};
   if (!refusal && timed) refusal = find_refusal(stamped, stamped.assigned_frame, inputs);

@@ -207,17 +207,63 @@ TEST_F(ConsoleGroupTest, BackupKeepsItsOrderAlthoughTheMainConsolesFirstCommandW
   }
 }
 
-using KnownBugConsoleGroupTest = ConsoleGroupTest;
+TEST_F(ConsoleGroupTest, UnnumberedGoPlaysAlthoughTheMainConsolesStopWasLost) {
+  load_list(make_list(4));
+  std::size_t playhead = 0;
+  for (const auto verb : {kStop, kPanic}) {
+    send_request(make_transport(kGo, {}, "main"));
+    send_request(make_transport(verb, {}, "backup"));
+    const auto copy = make_transport(kGo, {}, "backup");
+    const auto reply = send_request(copy);
+    EXPECT_EQ(reply.cue_number, std::to_string(playhead + 1));
+    EXPECT_THAT(send_request(make_transport(kGo, {}, "backup")),
+                is_refused(RefusalReason::kDuplicateGo));
+    EXPECT_EQ(send_request(copy), reply);
+    advance_time(600ms);
+    EXPECT_NE(compute_playback().positions[playhead], kEmpty);
+    EXPECT_EQ(get_playhead(), ++playhead);
+  }
+}
 
-TEST_F(KnownBugConsoleGroupTest, UnnumberedGoPlaysAlthoughTheMainConsolesStopWasLost) {
+TEST_F(ConsoleGroupTest, CueThatBothConsolesStoppedDoesNotFireAgain) {
   load_list(make_list(4));
   send_request(make_transport(kGo, {}, "main"));
-  for (const auto verb : {kStop, kGo}) send_request(make_transport(verb, {}, "backup"));
+  for (const auto* console : {"backup", "main"}) send_request(make_transport(kStop, {}, console));
+  advance_time(150ms);
+  for (const auto* console : {"backup", "main"}) send_request(make_transport(kGo, {}, console));
   advance_time(200ms);
-  constexpr auto kJournalPath = "journal/bugs/backup-stop-undoes-go.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(compute_playback().positions[0], kEmpty) << kJournalPath,
-                          kJournalPath);
+  EXPECT_THAT(compute_playback().cue_numbers, testing::ElementsAre("1", "2"));
 }
+
+class PressCheckerTest : public ConsoleGroupTest {
+ protected:
+  void TearDown() override {}
+};
+
+TEST_F(PressCheckerTest, DetectsALateRefusalAndASecondRunOfOnePress) {
+  load_list(make_list(4));
+  advance_time(2s);
+  for (const auto* console : {"main", "backup"}) send_request(make_transport(kGo, {}, console));
+  advance_time(200ms);
+  const ReleasedLog log(*cluster_);
+  const auto check_copy = [&](const std::function<void(Attempt&)>& change) {
+    PressChecker checker(*cluster_);
+    auto copy = cluster_->get_attempts().back();
+    change(copy);
+    checker.observe_reply(*std::next(cluster_->get_attempts().rbegin()));
+    checker.observe_reply(copy);
+    checker.check_log(log.interpreter, {{LogIndex(), *get_show_status().show}});
+  };
+  EXPECT_NO_THROW(check_copy([](Attempt& copy) { copy.sent_at += 450ms; }));
+  EXPECT_THROW(check_copy([](Attempt& copy) { copy.sent_at += 700ms; }), Violation);
+  const auto acknowledge_copy = [](Attempt& copy) {
+    copy.reply = Reply{
+        .status = ReplyStatus::kAcknowledged, .log_index = copy.reply->log_index, .list = "main"};
+  };
+  EXPECT_THROW(check_copy(acknowledge_copy), Violation);
+}
+
+using KnownBugConsoleGroupTest = ConsoleGroupTest;
 
 TEST_F(KnownBugConsoleGroupTest, RetryAfterATimeoutOnALongStalledVoterFiresOnce) {
   load_list(make_list(3));
