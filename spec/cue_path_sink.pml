@@ -27,6 +27,7 @@ inline try_release(number, index) {
   :: permitted ->
      printf("sink releases index %d in round %d\n", index, number);
      release[SINK] = position;
+     resume_frame = (presenting -> resume_frame : current_frame);
      presenting = true
   :: else
   fi
@@ -34,7 +35,8 @@ inline try_release(number, index) {
 
 /* The player's release contains the cue and every Reschedule that moved it. */
 #define HAS_ADOPTED(node, request) \
-  (FRAME(release[node], request) == FRAME(release[SINK], request) || IS(CONFIRM_ON_HOLD))
+  (FRAME(release[node], request) == FRAME(release[SINK], request) || IS(CONFIRM_ON_HOLD) || \
+   IS(CONFIRM_BY_CUE_INDEX) && FRAME(release[node], request))
 
 /* A cancel requires no surface, so its release confirms it. */
 inline try_confirm(request) {
@@ -46,6 +48,7 @@ inline try_confirm(request) {
   }
   if
   :: node_count >= (IS(CONFIRM_ANY_SURFACE) -> 1 : SURFACES) || IS_CANCEL(request) ||
+     IS(CONFIRM_KEPT) && is_kept[request] ||
      ran_everywhere[request] & BIT(value) /* The sink has presented the frame. */ ->
      results[request] = CONFIRMED
   :: else

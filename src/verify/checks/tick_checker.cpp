@@ -78,6 +78,8 @@ void TickChecker::finish_recording(LogIndex release_index) {
     defects_outside_stalls_.omit_shutdown();
     all_blank_count_ = 0;
   }
+  // A later sink may have released entries and recorded no tick.
+  sink_restarted_ = true;
   advance_release(release_index);
   interpreter_.apply_unreleased_entries();
   SurfaceSet dark_surfaces;
@@ -146,7 +148,10 @@ void TickChecker::report_late_kept_entry(const LoggedRequest& logged) {
   auto message =
       fmt::format("{} is in effect, but the sink that was lost did not show it on frame {}",
                   describe_request(logged), logged.stamped.assigned_frame.value);
-  if (logged.acknowledged && !logged.stamped.get_required_surfaces().empty()) {
+  const bool is_late_cancel =
+      logged.has_command<Cancel>() &&
+      logged.stamped.target_frame <= late_kept_entries_.at(logged.position.index);
+  if (logged.acknowledged && (is_late_cancel || !logged.stamped.get_required_surfaces().empty())) {
     report_.add_violation(Check::kReleasedLate, "{}, and it was acknowledged", message);
   } else {
     report_.warnings.push_back(std::move(message));
@@ -171,8 +176,9 @@ void TickChecker::advance_release(LogIndex release_index) {
   const ReleaseStep step = interpreter_.release_entries(release_index);
   for (const LoggedRequest* logged : step.requests) {
     if (!last_presented_tick_ || logged->stamped.assigned_frame > *last_presented_tick_) continue;
-    if (logged->is_kept) {
-      late_kept_entries_.insert(logged->position.index);
+    // The successor of a lost sink releases the kept entries before its first tick.
+    if (logged->is_kept && sink_restarted_) {
+      late_kept_entries_[logged->position.index] = *last_presented_tick_;
     } else {
       report_.add_violation(Check::kReleasedLate,
                             "{} has assigned_frame {}, but was released after tick {}",

@@ -42,8 +42,9 @@ class TickChecker {
   LogInterpreter& interpreter_;
   VerificationReport& report_;
   ReferenceTimeline timeline_;
-  /// Those with LoggedRequest::is_kept whose frames were presented without them.
-  std::set<LogIndex> late_kept_entries_;
+  /// Those with LoggedRequest::is_kept whose frames were presented without them, and the last tick
+  /// that lacked each.
+  std::map<LogIndex, ShowFrame> late_kept_entries_;
   StallIndex stalls_;
   PresentationIndex presentation_;
   std::vector<SurfaceChecker> surfaces_;
