@@ -1,5 +1,7 @@
 // Every voter loses its disk right after a final answer, while the sink runs.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenario.h"
 
 namespace cuelock::sim {
@@ -45,6 +47,26 @@ TEST_F(ErasedVotersTest, AcknowledgementStaysAfterTheCueMissesItsFrame) {
   start_nodes(list_players(kSurface0));
   erase_voters();
   EXPECT_EQ(send_request(request), reply);
+}
+
+class KnownBugErasedVotersTest : public ErasedVotersTest {
+ protected:
+  void TearDown() override {}
+};
+
+TEST_F(KnownBugErasedVotersTest, AcknowledgementStaysIfTheSinkIsDownOnTheFrameOfTheCue) {
+  const auto request = make_scheduled_cue(30);
+  ASSERT_THAT(send_request(request), is_acknowledged());
+  kill_nodes(voters_);
+  advance_time(100ms);
+  kill_nodes({sink_});
+  advance_time(1s);
+  start_nodes({sink_});
+  erase_voters();
+  const auto reply = send_request(request);
+  constexpr auto kJournalPath = "journal/bugs/answers-lost-with-every-voter-disk.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.status, ReplyStatus::kAcknowledged) << kJournalPath,
+                          kJournalPath);
 }
 
 }  // namespace
