@@ -17,16 +17,21 @@ class UnknownReleaseTest : public ShowScenario {
     advance_time(100ms);
     shown_cue_count_ = presented_record_.cue_sequence;
     cut_power({sink_});
+    if (loses_disk_) get_disk(sink_).replace_content({});
     advance_time(downtime);
     start_nodes({sink_});
     return wait_for_reply(attempt);
   }
   void prevent_release() { drop_messages(voters_, {sink_}, is_message<ReleaseRequest>, 100ms); }
 
-  /// No other node learns which ticks the sink presents before the power loss.
-  void hide_presented_ticks() { drop_messages({sink_}, nodes_, is_message<ClockReply>, 100ms); }
+  /// No record of the sink's last ticks survives its power loss.
+  void hide_presented_ticks() {
+    drop_messages({sink_}, nodes_, is_message<ClockReply>, 100ms);
+    loses_disk_ = true;
+  }
 
   std::int64_t shown_cue_count_ = 0;
+  bool loses_disk_ = false;
 };
 
 TEST_F(UnknownReleaseTest, ShownCueIsNeitherMovedNorRefused) {
