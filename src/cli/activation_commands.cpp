@@ -3,6 +3,8 @@
 #include <boost/json/serialize.hpp>
 
 #include "api/media_json.h"
+#include "api/request_json.h"
+#include "api/staged_media.h"
 #include "cli/submission.h"
 #include "client/cluster_client.h"
 #include "client/cue_file.h"
@@ -40,6 +42,12 @@ Result<ExitStatus> run_activate(const ActivationArguments& arguments) {
                            ? resolve_version_prefix(*arguments.version_prefix, versions)
                            : versions.back();
   if (!version) return tl::unexpected(version.error());
+  if (const auto manifest = read_version_manifest(*config, *version);
+      manifest && manifest->frame_rate != config->rig.frame_rate) {
+    return make_error("version {} was staged for frame_rate {}, not {}; stage its files again",
+                      format_media_version(*version), format_frame_rate(manifest->frame_rate),
+                      format_frame_rate(config->rig.frame_rate));
+  }
 
   const auto has_version = [&](const PlayerMedia& media) {
     return std::ranges::count(media.status.staged_versions, *version) != 0;
@@ -53,6 +61,19 @@ Result<ExitStatus> run_activate(const ActivationArguments& arguments) {
   return submit_media_switch(arguments.submission, *version);
 }
 
+/// A retry of a rollback that has run must name the version that is now active. Otherwise this
+/// submits the rollback, and the caller's equal request gets its answer.
+bool has_rollback_run(const ClusterConfig& config, boost::json::object fields,
+                      MediaVersion previous_version) {
+  if (!fields.contains("request_id")) return false;
+  fields["media_version"] = format_media_version(previous_version);
+  const auto reply =
+      decode_request(fields, load_name_index(config)).and_then([&](const Request& request) {
+        return ClusterClient(config).submit_request(request);
+      });
+  return reply && reply->reason == RefusalReason::kRequestIdReused;
+}
+
 Result<ExitStatus> run_rollback(const SubmissionArguments& arguments) {
   const auto config = load_cluster_config(arguments.directory);
   if (!config) return tl::unexpected(config.error());
@@ -64,7 +85,9 @@ Result<ExitStatus> run_rollback(const SubmissionArguments& arguments) {
   if (status->previous_media_version == MediaVersion()) {
     return report_failure("no other media version has been active");
   }
-  return submit_media_switch(arguments, status->previous_media_version);
+  const bool is_retry = has_rollback_run(*config, arguments.fields, status->previous_media_version);
+  return submit_media_switch(arguments,
+                             is_retry ? status->media_version : status->previous_media_version);
 }
 
 Result<ExitStatus> run_media_status(const SubmissionArguments& arguments) {

@@ -78,6 +78,14 @@ void resolve_spellings(boost::json::object& action, const NameIndex& names) {
   action["surfaces"] = std::move(exact_names);
 }
 
+/// Whether the request may name an asset or a version. Reading many manifests takes seconds.
+bool needs_manifests(const boost::json::object& fields) {
+  if (const auto* actions = fields.if_contains("actions"))
+    return actions->as_array().front().as_object().contains("asset");
+  return !fields.contains("operations") && !fields.contains("target_request_id") &&
+         !fields.contains("in_service");
+}
+
 }  // namespace
 
 void print_show_warnings(const ClusterClient& client) {
@@ -114,7 +122,9 @@ Result<ExitStatus> submit_requests(const SubmissionArguments& arguments,
   if (!config) return tl::unexpected(config.error());
   const ClusterClient client(*config);
   Duration group_delay{};
-  const auto requests = make_requests(load_name_index(*config), [&](NameIndex& names) {
+  auto local_names =
+      needs_manifests(arguments.fields) ? load_name_index(*config) : NameIndex(config->rig);
+  const auto requests = make_requests(std::move(local_names), [&](NameIndex& names) {
     const LocalTime load_time = read_monotonic_clock();
     auto result = client.add_surface_groups(names);
     group_delay = read_monotonic_clock() - load_time;

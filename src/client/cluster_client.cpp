@@ -103,6 +103,17 @@ std::string describe_problems(const Result<NodeStatus>& latest) {
   return text.empty() ? " the cluster reports no alarm" : text;
 }
 
+bool plays_staged_asset(const Request& request, const Rig& rig) {
+  const auto has_staged_asset = [&](const auto& owner) {
+    return std::ranges::any_of(owner.actions, [&](const Action& action) {
+      return action.asset.value >= rig.assets.size();
+    });
+  };
+  if (const auto* cue = std::get_if<Cue>(&request.command)) return has_staged_asset(*cue);
+  const auto* command = std::get_if<TransportCommand>(&request.command);
+  return command != nullptr && std::ranges::any_of(command->operations, has_staged_asset);
+}
+
 }  // namespace
 
 std::vector<Alarm> NodeStatus::read_alarms() const {
@@ -148,7 +159,7 @@ struct ClusterClient::Submission {
 };
 
 ClusterClient::ClusterClient(const ClusterConfig& config, Duration hedge_delay)
-    : config_(config), hedge_delay_(hedge_delay), names_(load_name_index(config)) {}
+    : config_(config), hedge_delay_(hedge_delay), names_(config.rig) {}
 
 Result<Reply> ClusterClient::submit_request(const Request& request, Duration retry_duration) const {
   return submit_cues({&request, 1}, retry_duration).front();
@@ -157,6 +168,12 @@ Result<Reply> ClusterClient::submit_request(const Request& request, Duration ret
 std::vector<Result<Reply>> ClusterClient::submit_cues(std::span<const Request> cues,
                                                       Duration retry_duration,
                                                       Duration prior_delay) const {
+  // Reading many manifests takes seconds, and a panic must not wait for that.
+  std::optional<NameIndex> staged_names;
+  if (std::ranges::any_of(cues,
+                          [&](const Request& cue) { return plays_staged_asset(cue, config_.rig); }))
+    staged_names = load_name_index(config_);
+  const Rig& rig = staged_names ? staged_names->get_rig() : config_.rig;
   const LocalTime start_time = read_monotonic_clock() - prior_delay;
   std::vector<Submission> submissions;
   for (const Request& cue : cues) {
@@ -169,8 +186,7 @@ std::vector<Result<Reply>> ClusterClient::submit_cues(std::span<const Request> c
   return submit_until_decided(
       std::move(submissions), retry_duration, [&](NodeId voter, auto indexes) {
         boost::json::array bodies;
-        for (const auto index : indexes)
-          bodies.emplace_back(encode_request(cues[index], names_.get_rig()));
+        for (const auto index : indexes) bodies.emplace_back(encode_request(cues[index], rig));
         return call_node(voter, get_request_path(cues.front()),
                          bodies.size() == 1 ? serialize(bodies.front()) : serialize(bodies));
       });

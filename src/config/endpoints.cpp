@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "config/directory_listing.h"
 #include "parsing/table_reader.h"
 #include "system/files.h"
 
@@ -12,7 +13,8 @@ namespace cuelock {
 namespace {
 
 constexpr std::string_view kFileName = "replacements.toml";
-constexpr std::int64_t kFormatVersion = 1;
+constexpr std::int64_t kFormatVersion = 2;
+constexpr std::int64_t kVersionWithoutClusterId = 1;
 
 void move_node(const ClusterConfig& config, const NodeConfig& endpoint,
                const HostAssignment& assignment, NodeConfig& node) {
@@ -38,10 +40,9 @@ void move_node(const ClusterConfig& config, const NodeConfig& endpoint,
 void add_stored_assignments(const ClusterConfig& config, const NodeConfig& endpoint,
                             HostTable& hosts) {
   const bool is_spare = endpoint.id.value >= config.nodes.size();
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator(endpoint.data_directory, ignored)) {
-    const auto node = config.find_node(entry.path().stem().string());
-    const std::string suffix = entry.path().extension();
+  for (const auto& path : list_readable_entries(endpoint.data_directory)) {
+    const auto node = config.find_node(path.stem().string());
+    const std::string suffix = path.extension();
     if (!node || suffix.empty() || (!is_spare && *node != endpoint.id)) continue;
     std::int64_t generation = 0;
     const char* const end = suffix.data() + suffix.size();
@@ -56,7 +57,9 @@ Result<HostTable> read_replacements_file(const ClusterConfig& config) {
   const auto path = config.directory / kFileName;
   HostTable hosts;
   const auto read_root = [&](const TableReader& root) {
-    root.reject_unknown_keys({"version", "nodes"});
+    root.reject_unknown_keys({"version", "cluster_id", "nodes"});
+    // A new cluster is often installed over the directories of an earlier one.
+    if (root.get_string("cluster_id", config.cluster_id) != config.cluster_id) return;
     for (const TableReader& table : root.get_tables("nodes", config.nodes.size())) {
       table.reject_unknown_keys({"name", "generation", "spare"});
       const auto node = config.find_node(table.get_string("name"));
@@ -65,6 +68,7 @@ Result<HostTable> read_replacements_file(const ClusterConfig& config) {
                               table.get_text("spare")});
     }
   };
+  if (read_toml_file(path, kVersionWithoutClusterId, read_root)) return hosts;
   return read_toml_file(path, kFormatVersion, read_root).map([&] { return hosts; });
 }
 
@@ -129,14 +133,20 @@ HostTable load_host_table(const ClusterConfig& config) {
   return hosts;
 }
 
+void remove_replacements_file(const ClusterConfig& config) {
+  std::error_code ignored;
+  std::filesystem::remove(config.directory / kFileName, ignored);
+}
+
 void update_replacements_file(const ClusterConfig& config, const HostTable& hosts) {
   HostTable stored = read_replacements_file(config).value_or(HostTable());
   const auto stored_revision = stored.get_revision();
   stored.merge_assignments(hosts.list_assignments());
   if (stored.get_revision() == stored_revision) return;
   std::string text = fmt::format(
-      "# A copy of what the cue log says. Change it with `cuelock replace`.\nversion = {}\n",
-      kFormatVersion);
+      "# A copy of what the cue log says. Change it with `cuelock replace`.\nversion = {}\n"
+      "cluster_id = {:?}\n",
+      kFormatVersion, config.cluster_id);
   for (const auto& [node, generation, spare] : stored.list_assignments()) {
     text += fmt::format("\n[[nodes]]\nname = {:?}\ngeneration = {}\nspare = {:?}\n",
                         config.get_node(node).name, generation, spare);

@@ -29,5 +29,6 @@ void apply_host_table(ClusterConfig& config, const HostTable& hosts);
 [[nodiscard]] HostTable load_host_table(const ClusterConfig& config);
 /// Merges `hosts` into that file. Throws std::system_error.
 void update_replacements_file(const ClusterConfig& config, const HostTable& hosts);
+void remove_replacements_file(const ClusterConfig& config);
 
 }  // namespace cuelock

@@ -4,6 +4,7 @@
 #include <random>
 #include <set>
 
+#include "config/directory_listing.h"
 #include "config/manifest_file.h"
 #include "config/secrets.h"
 #include "media/sample_media.h"
@@ -163,9 +164,7 @@ class RollbackGuard {
   ~RollbackGuard() {
     if (dismissed_) return;
     std::error_code ignored;
-    for (const auto& entry : fs::directory_iterator(directory_, ignored)) {
-      fs::remove_all(entry, ignored);
-    }
+    for (const fs::path& path : list_readable_entries(directory_)) fs::remove_all(path, ignored);
     for (const fs::path& path : missing_directories_) fs::remove(path, ignored);
   }
 

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "config/directory_listing.h"
 #include "config/manifest_file.h"
 #include "parsing/table_reader.h"
 
@@ -17,13 +18,11 @@ constexpr std::int64_t kStagedFileVersion = 1;
 /// Pairs of a sequence number and a version.
 std::set<std::pair<std::int64_t, MediaVersion>> read_staged_files(const ClusterConfig& config) {
   std::set<std::pair<std::int64_t, MediaVersion>> staged;
-  std::error_code ignored;
-  for (const auto& entry :
-       fs::directory_iterator(config.directory / kVersionsDirectoryName, ignored)) {
-    const auto version = parse_media_version(entry.path().filename().string());
+  for (const fs::path& path : list_readable_entries(config.directory / kVersionsDirectoryName)) {
+    const auto version = parse_media_version(path.filename().string());
     if (!version) continue;
-    std::ignore = read_toml_file(
-        entry.path() / kStagedFileName, kStagedFileVersion, [&](const TableReader& root) {
+    std::ignore =
+        read_toml_file(path / kStagedFileName, kStagedFileVersion, [&](const TableReader& root) {
           staged.emplace(root.get_integer("sequence", {1, INT32_MAX}), *version);
         });
   }

@@ -1,6 +1,8 @@
 #include "deploy/collect_logs.h"
 
+#include "client/cluster_client.h"
 #include "config/cluster_file.h"
+#include "config/collection_file.h"
 #include "config/endpoints.h"
 #include "config/media_versions.h"
 #include "deploy/output_directory.h"
@@ -32,6 +34,9 @@ Result<std::vector<CollectedNode>> collect_logs(const ClusterConfig& config,
   std::vector<CollectedNode> collected;
   const auto write_archive = [&](const fs::path& directory) -> Result<> {
     const ClusterConfig archive = make_archive_config(config, directory);
+    if (const auto status = ClusterClient(config).fetch_status(config.rig.get_sink());
+        status && status->presenting && status->show_frame)
+      write_collection_file(directory, *status->show_frame);
     // The sink comes first: whatever it has released by then is on a majority of the later copies.
     auto nodes = config.rig.list_nodes(Role::kVoter);
     nodes.insert(nodes.begin(), config.rig.get_sink());

@@ -119,8 +119,9 @@ std::string_view get_program_version() {
 std::uint64_t hash_settings(const ClusterConfig& config) {
   const Rig& rig = config.rig;
   std::string text =
-      fmt::format("{} {} {} {} {}", config.cluster_id, format_frame_rate(rig.frame_rate),
-                  rig.lead_frames, rig.render_window.count(), rig.media_version.value);
+      fmt::format("{} {} {} {} {} {} {}", config.cluster_id, format_frame_rate(rig.frame_rate),
+                  rig.lead_frames, rig.render_window.count(), rig.media_version.value,
+                  config.decode_us, config.frame_log_budget_bytes);
   for (const Surface& surface : rig.surfaces) {
     text += fmt::format("\n{} {} {}", surface.name, surface.optional, surface.output_delay_frames);
   }

@@ -31,6 +31,31 @@ std::vector<EndpointState> fetch_states(const ClusterConfig& config,
   return states;
 }
 
+HostTable merge_states(const ClusterConfig& config, const std::vector<EndpointState>& states) {
+  HostTable hosts = config.hosts;
+  for (const EndpointState& state : states) hosts.merge_assignments(state.assignments);
+  try {
+    update_replacements_file(config, hosts);
+  } catch (const std::system_error& error) {
+    spdlog::debug("the next command will ask again: {}", error.what());
+  }
+  return hosts;
+}
+
+/// Whether `config` has an assignment that no host knows, although most voters have answered. The
+/// cluster has then lost it, as in a restore from backups.
+bool has_lost_assignment(const ClusterConfig& config, const std::vector<EndpointState>& states) {
+  HostTable known;
+  VoterSet voters;
+  for (const EndpointState& state : states) {
+    known.merge_assignments(state.assignments);
+    if (state.node && state.node->value < config.rig.voter_count) voters.set(state.node->value);
+  }
+  const auto revision = known.get_revision();
+  known.merge_assignments(config.hosts.list_assignments());
+  return known.get_revision() != revision && 2 * voters.count() > config.rig.voter_count;
+}
+
 }  // namespace
 
 MaintenanceClient::MaintenanceClient(const ClusterConfig& config, NodeId endpoint,
@@ -120,15 +145,7 @@ Result<std::uint64_t> MaintenanceClient::collect_logs(
 
 HostTable fetch_host_table(const ClusterConfig& config, std::span<const NodeId> endpoints,
                            Duration timeout) {
-  HostTable hosts = config.hosts;
-  for (const EndpointState& state : fetch_states(config, endpoints, timeout))
-    hosts.merge_assignments(state.assignments);
-  try {
-    update_replacements_file(config, hosts);
-  } catch (const std::system_error& error) {
-    spdlog::debug("the next command will ask again: {}", error.what());
-  }
-  return hosts;
+  return merge_states(config, fetch_states(config, endpoints, timeout));
 }
 
 bool is_on_unknown_spare(const ClusterConfig& config, NodeId node) {
@@ -150,7 +167,13 @@ Result<ClusterConfig> load_current_config(const std::filesystem::path& directory
   if (!config || config->spares.empty()) return config;
   std::vector<NodeId> endpoints = config->rig.list_nodes(Role::kVoter);
   for (const NodeConfig& spare : config->spares) endpoints.push_back(spare.id);
-  apply_host_table(*config, fetch_host_table(*config, endpoints, kRefreshTimeout));
+  const auto states = fetch_states(*config, endpoints, kRefreshTimeout);
+  // In any other directory the file belongs to a node, and is part of its backup.
+  if (config->profile == DirectoryProfile::kOperator && has_lost_assignment(*config, states)) {
+    remove_replacements_file(*config);
+    apply_host_table(*config, {});
+  }
+  apply_host_table(*config, merge_states(*config, states));
   return config;
 }
 

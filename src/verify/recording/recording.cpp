@@ -1,6 +1,7 @@
 #include "verify/recording/recording.h"
 
 #include "api/staged_media.h"
+#include "config/collection_file.h"
 #include "runtime/frame_log_writer.h"
 #include "verify/performances.h"
 #include "verify/recording/cluster_files.h"
@@ -41,6 +42,20 @@ Result<Evidence> read_evidence(const ClusterConfig& config, const VerifyOptions&
   return evidence;
 }
 
+/// A copy may lack only the ticks after its start. `end_tick` follows the last recorded one.
+void check_copy_end(ShowFrame copy_frame, ShowFrame end_tick, const Rig& rig,
+                    VerificationReport& report) {
+  constexpr Duration kMaxWriteDelay = 2s;
+  ShowFrame required_end = copy_frame - rig.frame_rate.count_frames(kMaxWriteDelay);
+  if (const auto& performance = report.selected_performance)
+    required_end = std::min(required_end, performance->end_frame.value_or(required_end));
+  if (end_tick >= required_end) return;
+  report.incomplete = report.lacks_ticks = true;
+  report.warnings.push_back(fmt::format(
+      "the sink had stored no tick from {} on, although it was at tick {} when `collect` started",
+      end_tick.value, copy_frame.value));
+}
+
 }  // namespace
 
 Result<ClientHistory> read_recorded_history(const ClusterConfig& config,
@@ -56,6 +71,8 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   DamageList log_damage;
   auto evidence = read_evidence(config, options, log_damage);
   if (!evidence) return tl::unexpected(evidence.error());
+  const auto copy_frame = read_collection_file(config.directory);
+  if (!copy_frame) return tl::unexpected(copy_frame.error());
   verify::MediaDigests digests(config);
   evidence->get_media_digest = [&](MediaPosition position) { return digests.get_digest(position); };
 
@@ -94,6 +111,7 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   }
 
   VerificationReport report = verifier.finish_report();
+  if (*copy_frame) check_copy_end(**copy_frame, first_unread_tick, config.rig, report);
   if (options.observe_request) verifier.visit_requests(options.observe_request);
   for (const auto& message : frame_damage) {
     report.add_violation(Check::kDamagedRecording, "{}", message);

@@ -49,6 +49,20 @@ TEST_F(Replacements, DataDirectoriesReplaceAMissingOrDamagedFile) {
             hosts_.list_assignments());
 }
 
+TEST_F(Replacements, FileOfAnotherClusterIsIgnored) {
+  update_replacements_file(config_, hosts_);
+  std::filesystem::remove_all(config_.directory / "data");
+  EXPECT_EQ(load_host_table(config_).list_assignments(), hosts_.list_assignments());
+  config_.cluster_id = generate_cluster_id();
+  EXPECT_TRUE(load_host_table(config_).list_assignments().empty());
+}
+
+TEST_F(Replacements, FileOfVersion1IsRead) {
+  write_file(config_.directory / "replacements.toml",
+             "version = 1\n[[nodes]]\nname = 'sink'\ngeneration = 7\nspare = 'spare-0'\n");
+  EXPECT_EQ(load_host_table(config_).get_assignment(sink_), (HostAssignment{sink_, 7, "spare-0"}));
+}
+
 TEST_F(Replacements, WarnsOfADamagedFileButNotOfAMissingOne) {
   const auto capture_warnings = [&] {
     testing::internal::CaptureStderr();

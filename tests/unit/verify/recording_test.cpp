@@ -6,6 +6,7 @@
 
 #include "api/json_reader.h"
 #include "base/hash.h"
+#include "config/collection_file.h"
 #include "config/initialize_cluster.h"
 #include "runtime/frame_log_writer.h"
 #include "storage/log_format.h"
@@ -326,6 +327,27 @@ TEST_F(RecordedShow, WarnsOfAPerformanceThatStartedDuringTheCopy) {
   const auto report = verify_recording(config, {.performance = 2}).value();
   EXPECT_THAT(report.violations, IsEmpty());
   EXPECT_TRUE(report.incomplete);
+}
+
+TEST_F(RecordedShow, StrictFailsIfTheCopyEndsLongBeforeItWasStarted) {
+  write_recording();
+  config.profile = DirectoryProfile::kArchive;
+  write_collection_file(config.directory, ShowFrame(SampleShow::kLastTick + 60));
+  EXPECT_TRUE(verify_recording(config).value().has_passed(true));
+  write_collection_file(config.directory, ShowFrame(SampleShow::kLastTick + 180));
+  EXPECT_TRUE(verify_recording(config).value().has_passed());
+  EXPECT_FALSE(verify_recording(config).value().has_passed(true));
+}
+
+TEST_F(RecordedShow, StrictFailsIfTheSinkWasDownDuringAPerformance) {
+  show.append_transport("start", {.verb = TransportVerb::kStartPerformance}, 120);
+  show.sink_runs[135] = SinkMarker::kKept;
+  show.ticks.erase(134);
+  write_recording();
+  EXPECT_TRUE(verify_recording(config).value().has_passed());
+  EXPECT_FALSE(verify_recording(config).value().has_passed(true));
+  EXPECT_FALSE(verify_recording(config, {.performance = 2}).value().has_passed(true));
+  EXPECT_TRUE(verify_recording(config, {.performance = 1}).value().has_passed(true));
 }
 
 TEST_F(RecordedShow, ExportsFailInADirectoryWithoutLogs) {

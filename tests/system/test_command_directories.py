@@ -1,0 +1,143 @@
+"""Commands in cluster directories that have outdated, foreign, slow or unreadable files."""
+
+import fcntl
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import uuid
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from harness import media
+from harness.background import start_cuelock
+from harness.cluster import BINARY, COMMAND_TIMEOUT_S, Cluster, run_cuelock
+from harness.known_bugs import assert_bug_absent, expect_known_bug
+from harness.manual import list_blocks
+from harness.replacement import wait_for_maintenance_port
+from harness.waiting import wait_until
+from test_asset_indexes import request_activation, start_nodes
+from test_operator_tools import run_request, stage_assets
+
+ASSIGNMENT = 'version = 1\n[[nodes]]\nname = "wall-b"\ngeneration = 1\nspare = "spare-1"\n'
+
+
+@pytest.fixture
+def cluster(cluster_directory):
+    with closing(Cluster(cluster_directory, 1, voter_count=1, spare_count=1)) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def shim_path(tmp_path_factory):
+    path = tmp_path_factory.mktemp("shim") / "directory_error_shim.so"
+    source_path = Path(__file__).with_name("directory_error_shim.cpp")
+    subprocess.run(["g++", "-shared", "-fPIC", source_path, "-o", path], check=True)
+    return path
+
+
+def run_unchecked(directory, *arguments, **environment):
+    return subprocess.run(
+        [BINARY, *arguments, "--cluster", directory],
+        env=os.environ | environment,
+        capture_output=True,
+        text=True,
+        timeout=COMMAND_TIMEOUT_S,
+    )
+
+
+def test_commands_without_assets_read_no_manifest(cluster):
+    directory = cluster.copy_cluster_directory(["laptop"])
+    path = directory / "versions" / stage_assets(directory, ["intro"]) / "manifest.toml"
+    start_nodes(cluster, cluster.nodes)
+    with path.open("r+") as file:
+        # Any other open breaks the lease. Its default signal, SIGIO, would end this process.
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        for command in ("go", "panic", "mute"):
+            assert run_unchecked(directory, command).returncode in (0, 1)
+            assert fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK, command
+
+
+def test_version_for_another_frame_rate_is_not_activated(cluster):
+    other_directory = cluster.directory.with_name("other")
+    with closing(Cluster(other_directory, 1, voter_count=1, frame_rate="50")):
+        version = stage_assets(other_directory, ["intro"])
+    shutil.copytree(other_directory / "versions", cluster.directory / "versions")
+    start_nodes(cluster, cluster.nodes)
+    assert request_activation(cluster, version).get("reason") == "manifest_missing"
+    result = cluster.run_command("media", "activate", expected_status=2)
+    assert "staged for frame_rate 50, not 60" in result.stderr
+
+
+def test_retry_of_a_rollback_gets_its_first_answer(cluster):
+    version = stage_assets(cluster.directory, ["intro"])
+    start_nodes(cluster, cluster.nodes)
+    media.wait_for_staged_version(cluster, version)
+    assert run_request(cluster, "media", "activate")["status"] == "acknowledged"
+
+    def roll_back():
+        """Uses a new id each time, because a host stall can cause a final refusal."""
+        command = ["media", "rollback", "--json", "--request-id", uuid.uuid4().hex]
+        result = run_unchecked(cluster.directory, *command)
+        return result.returncode == 0 and (command, json.loads(result.stdout))
+
+    command, reply = wait_until(roll_back, "an acknowledged rollback")
+    assert json.loads(cluster.run_command(*command).stdout) == reply
+
+
+@pytest.mark.parametrize("setting", ["decode_us = 300", "frame_log_budget_mb = 30000"])
+def test_preflight_fails_a_node_with_an_outdated_setting(cluster, setting):
+    cluster.start_nodes(["voter-0"])
+    wait_for_maintenance_port(cluster, "voter-0")
+    path = cluster.directory / "cluster.toml"
+    lines = [line for line in path.read_text().splitlines() if not line.startswith(setting[:9])]
+    path.write_text("\n".join([setting, *lines]))
+    report = json.loads(cluster.run_command("preflight", "--json", expected_status=1).stdout)
+    (check,) = [check for check in report["checks"] if check["name"] == "versions"]
+    assert [finding["subject"] for finding in check["findings"]] == ["voter-0"]
+
+
+def test_operator_forgets_a_replacement_that_most_voters_lack(cluster_directory):
+    (rig_text,) = list_blocks("Describe the rig", "toml")
+    cluster_directory.mkdir()
+    rig_path, hosts = cluster_directory / "rig.toml", cluster_directory / "hosts"
+    rig_path.write_text(rig_text.replace("192.0.2.", "127.0.2."))
+    run_cuelock("rig", "generate", rig_path, hosts)
+    (hosts / "operator/replacements.toml").write_text(ASSIGNMENT)
+
+    def is_listening(host):
+        with socket.socket() as client:
+            return client.connect_ex((host, 7810)) == 0
+
+    def is_assignment_kept():
+        # It first asks the hosts for their assignments, and then fails without a sink.
+        run_unchecked(hosts / "operator", "collect", cluster_directory / "copy")
+        nodes = json.loads(run_cuelock("nodes", hosts / "operator", "--json").stdout)
+        return any("spare" in node for node in nodes)
+
+    with start_cuelock(cluster_directory, "node", hosts / "control-1", "voter-0"):
+        wait_until(lambda: is_listening("127.0.2.11"), "voter-0")
+        assert is_assignment_kept()
+        with start_cuelock(cluster_directory, "node", hosts / "control-2", "voter-1"):
+            wait_until(lambda: is_listening("127.0.2.12"), "voter-1")
+            wait_until(lambda: not is_assignment_kept(), "the removal of the assignment")
+
+
+@pytest.mark.parametrize("name", ["versions", "data/voter-0"])
+def test_error_within_a_directory_listing_ends_only_that_listing(cluster, shim_path, name):
+    stage_assets(cluster.directory, ["intro"])
+    fault = {"LD_PRELOAD": shim_path, "FAILING_DIRECTORY": cluster.directory / name}
+    result = run_unchecked(cluster.directory, "media", "list", **fault)
+    assert result.returncode == 0 and "injected EIO" in result.stderr, result.stderr
+
+
+@expect_known_bug("commands-list-data-directories")
+def test_mute_does_not_depend_on_the_data_directory_of_a_voter(cluster, shim_path):
+    fault = {"LD_PRELOAD": shim_path, "FAILING_DIRECTORY": cluster.get_data_directory("voter-0")}
+    result = run_unchecked(cluster.directory, "mute", **fault)
+    assert_bug_absent("injected EIO" not in result.stderr, "mute listed the voter's directory")
