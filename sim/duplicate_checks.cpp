@@ -1,8 +1,8 @@
 #include "sim/duplicate_checks.h"
 
+#include <bitset>
 #include <functional>
 #include <list>
-#include <set>
 
 #include "sim/observer.h"
 
@@ -26,7 +26,23 @@ bool are_grouped(const Show& show, const std::string& first, const std::string& 
 struct Press {
   const LoggedRequest* logged = nullptr;
   TransportOperation operation;
+  std::size_t index = 0;
 
+  /// The surfaces and the layers on which it plays or stops a clip.
+  [[nodiscard]] std::pair<SurfaceSet, std::bitset<kLayerCount>> collect_clip_layers() const {
+    auto actions = operation.actions;
+    if (index < logged->get_operations().size()) {
+      for (const auto& step : logged->get_operations()[index].steps)
+        std::ranges::copy(step.actions, std::back_inserter(actions));
+    }
+    std::pair<SurfaceSet, std::bitset<kLayerCount>> result;
+    for (const auto& action : actions) {
+      if (action.type != ActionType::kPlay && action.type != ActionType::kStop) continue;
+      result.first = result.first | action.surfaces;
+      result.second.set(action.layer);
+    }
+    return result;
+  }
   [[nodiscard]] const std::string& get_console() const { return logged->stamped.request.console; }
   [[nodiscard]] bool is_go() const {
     return uses_list(operation.verb) && operation.verb != TransportVerb::kSetPlayhead &&
@@ -71,7 +87,7 @@ std::vector<Press> list_presses(const LoggedRequest& logged, const Show& show) {
         number = previous.cue_number;
       previous = operation;
     }
-    presses.push_back({&logged, operation});
+    presses.push_back({&logged, operation, presses.size()});
   }
   return presses;
 }
@@ -89,6 +105,12 @@ class DuplicateRules {
       const auto& first = *original.press.logged;
       return first.refused && first.refusal_index < logged.position.index;
     });
+    for (auto& original : originals_) {
+      std::erase_if(original.undos, [&](const auto& entry) {
+        const auto& undo = *entry.second.logged;
+        return undo.refused && undo.refusal_index < logged.position.index;
+      });
+    }
     std::vector<Original*> matches;
     const Press* repeated_go = nullptr;
     bool has_new_panic = false;
@@ -126,18 +148,14 @@ class DuplicateRules {
         const auto& console = presses[index].get_console();
         if (are_grouped(show, console, console))
           last_original_indexes_[console] = logged.position.index;
-        if ((verb == TransportVerb::kStop || is_panic(verb)) &&
-            are_grouped(show, console, console)) {
-          for (auto& earlier : originals_) {
-            if (fires_cue(earlier.press.operation.verb)) earlier.stopping_consoles.insert(console);
-          }
-        }
+        if (are_grouped(show, console, console)) undo_gos(presses[index]);
         original = &originals_.emplace_back(Original{
             presses[index],
             logged.get_operations().empty() ? "" : logged.get_operations()[index].cue_number,
             &show});
         is_last_original_panic_ = is_panic(verb);
       }
+      if (matches[index] != nullptr) confirm_undos(*original, presses[index].get_console());
       if (original != nullptr)
         original->presses.try_emplace(presses[index].get_console(), presses[index]);
     }
@@ -145,33 +163,65 @@ class DuplicateRules {
   }
 
  private:
+  struct Undo {
+    const LoggedRequest* logged = nullptr;
+    /// An unnumbered GO of that console may now mean another cue.
+    bool requires_number = false;
+  };
   struct Original {
     Press press;
     std::string resolved_cue_number;
     const Show* show = nullptr;
-    std::set<std::string> stopping_consoles;
+    /// By console that had not copied this GO: its first new command that undid it.
+    std::map<std::string, Undo> undos;
     /// The first press of each console that it stands for.
     std::map<std::string, Press> presses;
   };
 
-  /// Whether the console of `copy` has stopped `original`, and the original's console has not.
+  void undo_gos(const Press& press) {
+    using enum TransportVerb;
+    const auto verb = press.operation.verb;
+    const auto [surfaces, layers] = press.collect_clip_layers();
+    for (auto& go : originals_) {
+      if (!fires_cue(go.press.operation.verb) || go.presses.contains(press.get_console()) ||
+          go.press.logged->stamped.received_frame +
+                  frame_rate_.count_frames(2 * kGroupRetryWindow) <
+              press.logged->stamped.received_frame)
+        continue;
+      const auto [go_surfaces, go_layers] = go.press.collect_clip_layers();
+      const bool uses_playhead =
+          uses_list(verb) && verb != kStopCue && press.operation.list == go.press.operation.list;
+      if (verb != kStop && !is_panic(verb) && !uses_playhead &&
+          ((layers & go_layers).none() || (surfaces & go_surfaces).empty()))
+        continue;
+      auto& undo = go.undos.try_emplace(press.get_console(), Undo{press.logged}).first->second;
+      if (uses_playhead) undo.requires_number = true;
+    }
+  }
+
+  /// `console` has sent a copy of `copied`, so it too wants its earlier GOs undone by that.
+  void confirm_undos(const Original& copied, const std::string& console) {
+    for (auto& go : originals_) {
+      if (go.press.get_console() != console) continue;
+      for (auto& [other_console, undo] : go.undos) {
+        if (undo.logged == copied.press.logged) undo.requires_number = true;
+      }
+    }
+  }
+
+  /// Whether `copy` must fire the cue of `original` again.
   [[nodiscard]] bool is_undone(const Press& copy, const Original& original,
                                const Show& show) const {
     const auto has_cue = [&](const CueList& list) {
       return list.name == copy.operation.list &&
              std::ranges::count(list.cues, original.resolved_cue_number, &ShowCue::number) > 0;
     };
-    const auto is_stop = [&](const Original& stop) {
-      const auto verb = stop.press.operation.verb;
-      return (verb == TransportVerb::kStop || is_panic(verb)) &&
-             stop.press.logged->position.index > original.press.logged->position.index &&
-             stop.press.get_console() == copy.get_console() &&
-             !stop.presses.contains(original.press.get_console());
-    };
+    const auto undo = original.undos.find(copy.get_console());
     return copy.operation.verb == TransportVerb::kGo &&
            !original.presses.contains(copy.get_console()) &&
            is_within(original.press, copy, kGroupWindow) &&
-           std::ranges::any_of(show.lists, has_cue) && std::ranges::any_of(originals_, is_stop);
+           std::ranges::any_of(show.lists, has_cue) && undo != original.undos.end() &&
+           !undo->second.requires_number;
   }
 
   /// No panic is a copy of one that another console's command has followed.
@@ -199,7 +249,7 @@ class DuplicateRules {
     const auto& number = press.operation.cue_number;
     const bool has_actions = press.operation.verb == TransportVerb::kActions;
     const auto is_copy = [&](const Original& original, Duration window) {
-      if (!number.empty() && original.stopping_consoles.contains(press.get_console())) return false;
+      if (!number.empty() && original.undos.contains(press.get_console())) return false;
       if (const auto last = last_original_indexes_.find(press.get_console());
           !press.is_go() && last != last_original_indexes_.end() &&
           original.press.logged->position.index < last->second)

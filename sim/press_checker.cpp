@@ -56,7 +56,10 @@ void PressChecker::check_log(const verify::LogInterpreter& interpreter,
     const auto start = attempt.sent_at - (2 * (kMaxCopyDelay + tolerance_));
     for (auto other = std::make_reverse_iterator(presses_.find(index));
          other != presses_.rend() && other->second.attempt.replied_at >= start; ++other) {
-      if (std::holds_alternative<TransportCommand>(other->second.attempt.request.command))
+      // A cue of this console may have undone the original.
+      const auto& request = other->second.attempt.request;
+      if (std::holds_alternative<TransportCommand>(request.command) ||
+          request.console == attempt.request.console)
         recent.push_back(&other->second);
     }
     if (recent.size() == 1)

@@ -58,17 +58,28 @@ std::vector<GoFilter::RecentOperation> GoFilter::list_operations(const StampedRe
           std::exchange(selected_cues[list->name], verb == kSetPlayhead ? cue_number : "");
       if (verb == kGo && cue_number.empty()) cue_number = selected;
     }
+    RecentOperation added{.verb = verb, .cue_number = cue_number, .list = operation.list};
+    const auto add_layers = [&](const std::vector<Action>& actions) {
+      for (const auto& action : actions) {
+        if (action.type != ActionType::kPlay && action.type != ActionType::kStop) continue;
+        added.surfaces = added.surfaces | action.surfaces;
+        added.layers.set(action.layer);
+      }
+    };
+    add_layers(operation.actions);
+    if (stamped.resolution && operations.size() < stamped.resolution->operations.size()) {
+      for (const auto& step : stamped.resolution->operations[operations.size()].steps)
+        add_layers(step.actions);
+    }
     Request content{.command = TransportCommand{{std::move(operation)}}};
     if (verb == kActions) {
       content.at_frame = request.at_frame;
       content.delay_frames = request.delay_frames;
     }
-    operations.push_back(
-        {.verb = verb,
-         .content_hash = compute_fingerprint(content),
-         .cue_number = cue_number,
-         .senders = {{request.console, stamped.received_frame, stamped.requested_frame,
-                      !cue_number.empty(), parse_broadcast_id(request.request_id)}}});
+    added.content_hash = compute_fingerprint(content);
+    added.senders = {{request.console, stamped.received_frame, stamped.requested_frame,
+                      !cue_number.empty(), parse_broadcast_id(request.request_id)}};
+    operations.push_back(std::move(added));
   }
   return operations;
 }
@@ -114,7 +125,7 @@ GoFilter::MatchKind GoFilter::classify_match(const RecentOperation& operation,
   if (!is_go(operation.verb) && original.index < get_last_original_index(sender.console))
     return kNone;
   // The console has undone the original. Firing the named cue again restores what both intended.
-  if (sender.names_cue && std::ranges::count(original.stopping_consoles, sender.console) > 0)
+  if (sender.names_cue && std::ranges::count(original.undos, sender.console, &Undo::console) > 0)
     return kNone;
   // A console may schedule the same command for several frames.
   const auto is_copy = [&](Duration window) {
@@ -228,28 +239,27 @@ bool GoFilter::is_undone(const RecentOperation& operation, const Match& match) c
   if (operation.verb != TransportVerb::kGo) return false;
   const auto& original = recent_gos_[match.offset];
   const auto& sender = operation.senders.front();
-  const auto& first = original.senders.front();
-  // If the original's console has copied the Stop, both consoles intended to end that cue.
-  const auto is_uncopied_stop = [&](const RecentOperation& stop) {
-    return (stop.verb == TransportVerb::kStop || is_panic(stop.verb)) &&
-           stop.index > original.index && stop.senders.front().console == sender.console &&
-           std::ranges::count(stop.senders, first.console, &Sender::console) == 0;
-  };
-  return std::ranges::count(original.senders, sender.console, &Sender::console) == 0 &&
-         is_within(sender.received_frame, first.received_frame, kBackupWindow) &&
-         (std::ranges::any_of(recent_commands_, is_uncopied_stop) ||
-          std::ranges::any_of(recent_panics_, is_uncopied_stop));
+  const auto undo = std::ranges::find(original.undos, sender.console, &Undo::console);
+  return undo != original.undos.end() && undo->permits_unnumbered &&
+         std::ranges::count(original.senders, sender.console, &Sender::console) == 0 &&
+         is_within(sender.received_frame, original.senders.front().received_frame, kBackupWindow);
 }
 
 void GoFilter::add_senders(const std::vector<RecentOperation>& operations, const Matches& matches) {
   for (std::size_t index = 0; index < operations.size(); ++index) {
     const auto& match = matches[index];
     if (!match) continue;
+    const auto& sender = operations[index].senders.front();
+    for (auto& go : recent_gos_) {
+      for (auto& undo : go.undos) {
+        if (undo.index == match->original_index && go.senders.front().console == sender.console)
+          undo.permits_unnumbered = false;
+      }
+    }
     if (operations[index].verb == TransportVerb::kActions) {
       action_copies_.remove_copy(match->action_copy);
       continue;
     }
-    const auto& sender = operations[index].senders.front();
     auto& senders = get_recent(operations[index].verb)[match->offset].senders;
     if (std::ranges::none_of(senders, [&](const Sender& other) {
           return other.console == sender.console && other.broadcast == sender.broadcast;
@@ -272,11 +282,23 @@ void GoFilter::expect_copies(const RecentOperation& operation, std::size_t opera
   }
 }
 
-void GoFilter::mark_stopped_gos(const std::string& console) {
+void GoFilter::mark_undone_gos(const RecentOperation& operation) {
+  using enum TransportVerb;
+  const auto verb = operation.verb;
+  const auto& console = operation.senders.front().console;
   for (auto& go : recent_gos_) {
-    if (fires_cue(go.verb) && std::ranges::count(go.senders, console, &Sender::console) == 0 &&
-        std::ranges::count(go.stopping_consoles, console) == 0)
-      go.stopping_consoles.push_back(console);
+    const bool uses_playhead = (is_go(verb) || verb == kSetPlayhead) && operation.list == go.list;
+    const bool replaces_clip =
+        (operation.layers & go.layers).any() && !(operation.surfaces & go.surfaces).empty();
+    if (!(verb == kStop || is_panic(verb) || uses_playhead || replaces_clip) ||
+        !fires_cue(go.verb) || std::ranges::count(go.senders, console, &Sender::console) > 0)
+      continue;
+    const auto previous = std::ranges::find(go.undos, console, &Undo::console);
+    if (previous == go.undos.end()) {
+      go.undos.push_back({console, operation.index, !uses_playhead});
+    } else if (uses_playhead) {
+      previous->permits_unnumbered = false;
+    }
   }
 }
 
@@ -306,13 +328,14 @@ void GoFilter::add_original(LogIndex index, const StampedRequest& stamped, const
     const auto verb = operations[offset].verb;
     is_last_original_panic_ = is_panic(verb);
     operations[offset].index = index;
-    if (is_grouped) last_original_indexes_[stamped.request.console] = index;
+    if (is_grouped) {
+      last_original_indexes_[stamped.request.console] = index;
+      mark_undone_gos(operations[offset]);
+    }
     if (verb == TransportVerb::kActions) {
       expect_copies(operations[offset], offset, show);
       continue;
     }
-    if ((verb == TransportVerb::kStop || is_panic(verb)) && is_grouped)
-      mark_stopped_gos(stamped.request.console);
     auto& recent = get_recent(verb);
     auto& added = recent.emplace_back(std::move(operations[offset]));
     if (stamped.resolution) added.cue_number = stamped.resolution->operations.at(offset).cue_number;
@@ -330,6 +353,8 @@ void GoFilter::add_duplicate(const StampedRequest& stamped, const LoadedShow& sh
 
 void GoFilter::remove_original(LogIndex index) {
   action_copies_.remove_original(index);
+  for (auto& go : recent_gos_)
+    std::erase_if(go.undos, [&](const Undo& undo) { return undo.index == index; });
   for (auto* recent : {&recent_gos_, &recent_panics_, &recent_commands_})
     std::erase_if(*recent, [&](const auto& operation) { return operation.index == index; });
 }

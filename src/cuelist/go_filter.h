@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <map>
 
@@ -20,7 +21,7 @@ class GoFilter {
     /// The operation, if any, that may be a GO of its own: it names no cue, and no GO coincides
     /// with it. One lost message from each console gives the same input as a late copy.
     std::optional<std::size_t> ambiguous_operation_index;
-    /// Set for a copy of a GO that its console has undone by a new Stop or panic. The copy is not
+    /// Set for a copy of a GO that its console has undone by a new command. The copy is not
     /// refused: it fires this cue, the original's, again.
     std::string undone_cue_number;
   };
@@ -45,6 +46,14 @@ class GoFilter {
     bool names_cue = false;
     BroadcastSource broadcast;
   };
+  /// A console's new command that undid a GO which that console had not copied yet.
+  struct Undo {
+    std::string console;
+    LogIndex index;
+    /// False once the console has used the GO's playhead, or the GO's console has copied this
+    /// command. A GO without a cue number may then mean another cue.
+    bool permits_unnumbered = false;
+  };
   struct RecentOperation {
     LogIndex index;
     TransportVerb verb = TransportVerb::kGo;
@@ -53,8 +62,12 @@ class GoFilter {
     std::string cue_number;
     /// That of the original, then the first duplicate of each other console or broadcast source.
     std::vector<Sender> senders;
-    /// Of a GO: the consoles that have sent a new Stop or panic since, and no copy.
-    std::vector<std::string> stopping_consoles;
+    /// The resolved list, and where the operation plays or stops a clip.
+    std::string list;
+    SurfaceSet surfaces;
+    std::bitset<kLayerCount> layers;
+    /// Of a GO. The first of each console.
+    std::vector<Undo> undos;
   };
   struct Match {
     LogIndex original_index;
@@ -88,7 +101,7 @@ class GoFilter {
   void add_senders(const std::vector<RecentOperation>& operations, const Matches& matches);
   void expect_copies(const RecentOperation& operation, std::size_t operation_index,
                      const LoadedShow& show);
-  void mark_stopped_gos(const std::string& console);
+  void mark_undone_gos(const RecentOperation& operation);
   void forget_outdated_panics(const StampedRequest& stamped);
 
   FrameRate frame_rate_;

@@ -94,6 +94,13 @@ StampedRequest Ledger::read_request(const UndecidedRequest& undecided) const {
   return stamped;
 }
 
+ShowFrame Ledger::get_played_go_frame(std::optional<ShowFrame> frame) const {
+  if (!state_.last_go) return {};
+  const auto go = requests_.read_record(*state_.last_go).get_reply();
+  const bool has_played = go.status == ReplyStatus::kAcknowledged && go.assigned_frame <= frame;
+  return has_played ? go.received_frame : ShowFrame();
+}
+
 LevelTable Ledger::preview_levels(ShowFrame frame) const {
   auto table = state_.levels.compute_table(frame);
   for (const auto& undecided : state_.undecided) {

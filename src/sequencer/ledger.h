@@ -122,6 +122,8 @@ class Ledger {
   /// until the next lookup.
   [[nodiscard]] const RequestRecord* find_record(const WideHash& id_hash, std::int64_t scope) const;
   [[nodiscard]] StampedRequest read_request(const UndecidedRequest& undecided) const;
+  /// The received frame of the last GO, scheduled or not, if it has played by `frame`. Otherwise 0.
+  [[nodiscard]] ShowFrame get_played_go_frame(std::optional<ShowFrame> frame) const;
   /// The levels at `frame` if no undecided request is refused.
   [[nodiscard]] LevelTable preview_levels(ShowFrame frame) const;
   [[nodiscard]] ShowInputs get_show_inputs() const {

@@ -30,8 +30,11 @@ RefusalReason check_panic_order(const StampedRequest& stamped, const ForwardedRe
   const auto& ledger = inputs.ledger.get_state();
   // The clocks of two voters can be on different sides of a frame boundary.
   const auto latest_frame = stamped.received_frame + 1;
-  if (latest_frame < ledger.last_playback_frame && has_verb(stamped.request, is_panic) &&
-      latest_frame < inputs.rig.frame_rate.get_frame_at(inputs.now - kMaxPanicDelay))
+  const auto& frame_rate = inputs.rig.frame_rate;
+  if (latest_frame < frame_rate.get_frame_at(inputs.now - kMaxPanicDelay) &&
+      has_verb(stamped.request, is_panic) &&
+      latest_frame < std::max(ledger.last_playback_frame, inputs.ledger.get_played_go_frame(
+                                                              frame_rate.get_frame_at(inputs.now))))
     return RefusalReason::kPanicSuperseded;
   const auto [panic_frame, forward_id] = ledger.stamped_panic;
   // One voter's order stands, because a stalled panic gets a later frame than the GO behind it.

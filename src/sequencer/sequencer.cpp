@@ -26,8 +26,9 @@ constexpr Duration kMaxFullBatchReleaseWait = 250ms;
 constexpr std::size_t kMinArrayCount = 100;
 constexpr Duration kBurstGap = 300us;
 constexpr Duration kMaxBurstWait = 1ms;
-/// After a shorter outage, a voter forwards its attempts before their clients retry them.
-constexpr Duration kMinOutageDuration = 1s;
+/// After a shorter stall, a voter forwards its attempts, so that their clients do not retry them.
+/// The margin covers the time until the leader notices a stall.
+constexpr Duration kMinOutageDuration = kMaxInputStall - 100ms;
 
 bool contains_panic(const ForwardedRequests& requests) {
   std::string_view payloads = requests.payloads;

@@ -162,12 +162,7 @@ ShowFrame PanicMonitor::get_last_playback_frame(LogIndex release_index) const {
   for (const auto& undecided : state.undecided) {
     if (undecided.index <= release_index) frame = std::max(frame, undecided.playback_frame);
   }
-  if (!state.last_go) return frame;
-  // A scheduled GO counts once its frame has passed.
-  const auto go = ledger_.get_requests().read_record(*state.last_go).get_reply();
-  const bool has_played = go.status == ReplyStatus::kAcknowledged &&
-                          go.assigned_frame <= clock_.get_frame_at(context_.now);
-  return std::max(frame, has_played ? go.received_frame : ShowFrame());
+  return std::max(frame, ledger_.get_played_go_frame(clock_.get_frame_at(context_.now)));
 }
 
 }  // namespace cuelock

@@ -79,3 +79,11 @@ def test_rejects_a_scheduled_go_as_the_reason_to_refuse_a_panic():
     record = make_record("panic_superseded")
     record.attempts[1].request["delay_frames"] = 100
     assert not is_accepted(record)
+
+
+@pytest.mark.parametrize("assigned_frame, has_played", [(21, True), (22, False)])
+def test_accepts_a_scheduled_go_only_if_it_has_played(assigned_frame, has_played):
+    record = make_record("panic_superseded")
+    record.attempts[1].request["at_frame"] = assigned_frame
+    record.attempts[1].reply["assigned_frame"] = assigned_frame
+    assert is_accepted(record) == has_played

@@ -1,7 +1,9 @@
 """Checks of the refusals that keep the order of a panic and of playback."""
 
+import math
 from typing import NamedTuple
 
+from .cue_lists import FIRING_VERBS
 from .record import Violation
 
 MAX_PANIC_DELAY_NS = 100_000_000
@@ -15,6 +17,7 @@ class LoggedRequest(NamedTuple):
     received_frame: int
     has_run: bool
     attempts: list
+    assigned_frame: int
 
 
 def is_immediate(request):
@@ -33,6 +36,12 @@ def starts_playback(request):
     return is_immediate(request) and (
         has_verb(request, PLAYBACK_VERBS) or has_play(request.get("actions", []))
     )
+
+
+def has_started_playback(logged, frame):
+    """A scheduled GO counts once its frame has passed."""
+    is_played_go = has_verb(logged.request, FIRING_VERBS) and logged.assigned_frame <= frame
+    return logged.has_run and (starts_playback(logged.request) or is_played_go)
 
 
 def is_ended_by_panic(request):
@@ -54,6 +63,7 @@ def list_logged_requests(record):
             attempt.reply["received_frame"],
             attempt.is_released,
             groups[attempt.request_id],
+            attempt.reply.get("assigned_frame", math.inf),
         )
         for attempt in record.attempts
         # A request that was refused as `too_late` may have been stamped first.
@@ -64,7 +74,7 @@ def list_logged_requests(record):
         if cue["request_id"] not in groups:
             received_frame = cue["assigned_frame"] - record.lead_frames
             logged[cue["log_index"]] = LoggedRequest(
-                cue, cue["log_index"], received_frame, True, []
+                cue, cue["log_index"], received_frame, True, [], cue["assigned_frame"]
             )
     return list(logged.values())
 
@@ -99,12 +109,12 @@ def check_panic_refusals(record, _ticks):
                 for other in later_requests
             )
         else:
+            delay_ns = attempt.replied_at_ns - attempts[0].sent_at_ns
+            reply_frame = attempt.reply["received_frame"] + 1 + delay_ns // record.frame_ns
             is_justified = (
                 has_verb(attempt.request, ["panic"])
-                and attempt.replied_at_ns - attempts[0].sent_at_ns > MAX_PANIC_DELAY_NS
-                and any(
-                    other.has_run and starts_playback(other.request) for other in later_requests
-                )
+                and delay_ns > MAX_PANIC_DELAY_NS
+                and any(has_started_playback(other, reply_frame) for other in later_requests)
             )
         if not is_justified:
             yield Violation("unjustified_panic_refusal", str(attempt))

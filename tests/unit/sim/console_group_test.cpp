@@ -225,6 +225,63 @@ TEST_F(ConsoleGroupTest, UnnumberedGoPlaysAlthoughTheMainConsolesStopWasLost) {
   }
 }
 
+TEST_F(ConsoleGroupTest, GoPlaysAlthoughTheMainConsolesPreviousCommandOnItsLayerWasLost) {
+  auto list = make_list(8);
+  for (auto& cue : list.cues) cue.actions[0].layer = 0;
+  load_list(list);
+  const Command stop_layer = Cue{{{ActionType::kStop, {kSurface0}}}};
+  const Command stop_cue = TransportCommand{{{kStopCue, "", "1"}}};
+  const Command previous_go = TransportCommand{{{kGo, "", "5"}}};
+  const std::vector<std::tuple<Command, std::string, std::size_t>> cases{{stop_layer, "", 1},
+                                                                         {stop_cue, "", 2},
+                                                                         {stop_layer, "3", 3},
+                                                                         {stop_cue, "4", 4},
+                                                                         {previous_go, "6", 6}};
+  for (const auto& [lost, number, playhead] : cases) {
+    const Command go = TransportCommand{{{kGo, "", number}}};
+    send_command(go, "main");
+    for (const auto& command : {lost, go}) send_command(command, "backup");
+    advance_time(600ms);
+    EXPECT_NE(compute_playback().positions[0], kEmpty) << playhead;
+    EXPECT_EQ(compute_playback().cue_numbers.back(), std::to_string(playhead));
+    EXPECT_EQ(get_playhead(), playhead);
+  }
+}
+
+TEST_F(ConsoleGroupTest, CueOnAnotherLayerDoesNotLetACopyFire) {
+  load_list(make_list(4));
+  for (const auto* number : {"1", ""}) {
+    send_request(make_transport(kGo, number, "main"));
+    send_command(Cue{{{ActionType::kStop, {kSurface0}, 9}}}, "backup");
+    EXPECT_THAT(send_request(make_transport(kGo, number, "backup")),
+                is_refused(RefusalReason::kDuplicateGo));
+    advance_time(600ms);
+  }
+}
+
+TEST_F(ConsoleGroupTest, RetryAfterAStallThatDropsTheVotersBacklogIsADuplicate) {
+  load_list(make_list(3));
+  cluster_->get_host(list_followers().front()).pause_process(kMaxInputStall + 10ms);
+  send_request(make_transport(kGo, {}, "backup"));
+  advance_time(600ms);
+  EXPECT_THAT(send_request(make_transport(kGo, {}, "main")),
+              is_refused(RefusalReason::kDuplicateGo));
+}
+
+TEST_F(ConsoleGroupTest, HeldPanicDoesNotEndALaterScheduledGoThatHasPlayed) {
+  load_list(make_list(3));
+  const auto voter = list_followers().front();
+  drop_messages({voter}, voters_, is_message<ForwardedRequests>, 600ms);
+  const auto& panic = cluster_->submit_request(voter, make_transport(kPanic));
+  advance_time(200ms);
+  auto go = make_transport(kGo, {}, "main");
+  go.delay_frames = 6;
+  ASSERT_THAT(send_request(go), is_on_time());
+  EXPECT_THAT(wait_for_reply(panic), is_refused(RefusalReason::kPanicSuperseded));
+  advance_time(200ms);
+  EXPECT_NE(compute_playback().positions[0], kEmpty);
+}
+
 TEST_F(ConsoleGroupTest, CueThatBothConsolesStoppedDoesNotFireAgain) {
   load_list(make_list(4));
   send_request(make_transport(kGo, {}, "main"));
@@ -264,6 +321,39 @@ TEST_F(PressCheckerTest, DetectsALateRefusalAndASecondRunOfOnePress) {
 }
 
 using KnownBugConsoleGroupTest = ConsoleGroupTest;
+
+TEST_F(KnownBugConsoleGroupTest, DenseSequenceRecoversFromOneLostMessage) {
+  constexpr int kCueCount = 30;
+  constexpr int kBackupLag = 2;
+  load_list(make_list(1));
+  const auto send_cue = [&](int index, const std::string& console) {
+    send_command(Cue{{{.type = ActionType::kLevel, .surfaces = {kSurface0}, .opacity = index}}},
+                 console);
+  };
+  for (int index = 1; index < kCueCount + kBackupLag; ++index) {
+    if (index < kCueCount) send_cue(index, "main");
+    if (index >= kBackupLag) send_cue(index - kBackupLag, "backup");
+  }
+  advance_time(200ms);
+  constexpr auto kJournalPath = "journal/bugs/lost-message-repeats-dense-sequence.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(presented_record_.cue_sequence, kCueCount + kBackupLag)
+                              << kJournalPath,
+                          kJournalPath);
+}
+
+TEST_F(KnownBugConsoleGroupTest, CopyWhoseTimeTagHasPassedRunsOnce) {
+  load_list(make_list(1));
+  auto request = make_cue();
+  request.console = "main";
+  request.at_frame = last_tick_ + 4;
+  send_request(request);
+  // The OSC server drops a time tag that is within the lead.
+  send_command(request.command, "backup");
+  advance_time(200ms);
+  constexpr auto kJournalPath = "journal/bugs/grouped-time-tags-run-twice.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(presented_record_.cue_sequence, 1) << kJournalPath,
+                          kJournalPath);
+}
 
 TEST_F(KnownBugConsoleGroupTest, RetryAfterATimeoutOnALongStalledVoterFiresOnce) {
   load_list(make_list(3));
