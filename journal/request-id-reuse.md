@@ -40,5 +40,5 @@ caused the entry. Comparing `received_frame` would cost no bytes, but a request,
 ## Costs and limits
 
 A cut-off voter can no longer repeat an old answer, because it cannot know that the performance is the same.
-No voter can tell that a connection lost an answer after it was sent; a retry of that request in the next performance
-is a new request. The same holds after 10 s.
+No voter can tell that a connection lost an answer after it was sent, so an equal request within 10 s is
+[refused if it was answered](bugs/retry-across-performances.md). After 10 s it is a new request.

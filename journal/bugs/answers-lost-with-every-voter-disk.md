@@ -16,8 +16,9 @@ the `Reschedule` that refuses also unblocks the release.
 **Cost.** Each refusal, load part or service change that no cue follows takes a round. While nothing can be released, its
 answer is `unconfirmed`. The latency was not measured.
 
-**Limit.** An `Outcome` is still answered at its commit. If the cue's frame is blank after the sink has reported its result
+**Open.** An `Outcome` is still answered at its commit. If the cue's frame is blank after the sink has reported its result
 and before it hears of the `Outcome`, and every voter then loses its disk, a retry gets `unconfirmed`. The same holds if
-the sink restarts first.
+the sink restarts first. The cue is in effect. A fix would hold every acknowledgement for a second round, until the sink has stored the
+`Outcome`; it was not built.
 
-**Tests.** `ErasedVotersTest`, and `test_erased_voters.py`, which no longer waits 1 s.
+**Tests.** `ErasedVotersTest`, and `test_erased_voters.py`, which no longer waits 1 s. `KnownBugErasedVotersTest` has the open case.

@@ -1,4 +1,4 @@
-# After a lost message, a backup console's commands took effect in the wrong order (partly open)
+# After a lost message, a backup console's commands took effect in the wrong order
 
 **Found by** an independent model tester of the sequencer. The main console's Stop was lost and its GO ran. The backup's
 Stop was new and ran, and its GO was a duplicate, so the stage stayed empty. In the first, unreleased version of the
@@ -6,13 +6,19 @@ Stop was new and ran, and its GO was a duplicate, so the stage stayed empty. In 
 
 **Cause.** A command could be the copy of one that preceded the same console's last command in the log.
 
-**Fix.** Commands and cues other than GOs match only originals after their console's last new command. A GO with a cue
-number fires again if its console has sent a new Stop or panic since the original.
+**Fix.** Commands and cues other than GOs match only originals after their console's last new command. The copy of a GO fires
+that GO's cue again if its console has undone it by a new command: a Stop, a panic, a GO or playhead move on that list, or a play or stop
+on one of its layers. A copy without a cue number takes the original's, so it does not fire the next cue.
 
-**Cost.** That cue starts twice. If two consoles send commands in different orders, some copies run.
+**Earlier attempts.** The first covered only numbered GOs after a Stop or panic. A model tester of the clients then showed the
+wrong cue or an empty stage after a lost GO, `stop_cue` or layer stop, in 9 of 9 runs.
 
-**Open.** A GO without a cue number is still refused there, because running it would fire the next cue. A fix would have
-to resolve it to the original's cue, which no checker permits yet. Send GOs with cue numbers.
+**Cost.** That cue starts twice. If two consoles send commands in different orders, some copies run, and
+[a dense sequence keeps doing so](lost-message-repeats-dense-sequence.md).
 
-**Tests.** `ConsoleGroupTest.BackupKeepsItsOrderAlthoughTheMainConsolesFirstCommandWasLost` and
-`NumberedGoPlaysAlthoughTheMainConsolesStopWasLost`; `KnownBugConsoleGroupTest` for the open case.
+**Limit.** An unnumbered GO stays a duplicate if its request has other operations, or if its console has used the list's playhead
+since, because it may then mean another cue. The same holds once the first console has copied the Stop: both then wanted that cue to end.
+
+**Tests.** `ConsoleGroupTest.BackupKeepsItsOrderAlthoughTheMainConsolesFirstCommandWasLost`,
+`NumberedGoPlaysAlthoughTheMainConsolesStopWasLost`, `UnnumberedGoPlaysAlthoughTheMainConsolesStopWasLost`,
+`GoPlaysAlthoughTheMainConsolesPreviousCommandOnItsLayerWasLost` and `CueThatBothConsolesStoppedDoesNotFireAgain`.

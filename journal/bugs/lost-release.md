@@ -5,12 +5,12 @@
 **Cause.** A sink without its marker reported the release on its disk, and the leader moved or refused every later entry.
 
 **Fix.** The sink reports that its release is unknown. The leader keeps every entry that it or a predecessor may have
-offered. A kept entry whose frame has passed is `unconfirmed`, as is a kept cancel whose target's frame has passed.
+offered, [unless its frame is known to have passed without it](kept-cancel-undoes-shown-cue.md). A kept entry whose frame has passed is `unconfirmed`, as is a kept cancel whose target's frame has passed.
 
 **Cost.** A kept cue is in effect even if it was never shown, or if one of its surfaces is dark and never held it. The
 reply names that surface, and `verify` warns of a cue that was not shown. Two simulator scenarios that required a refusal
-and a deferred anchor were changed. The model's variants `CONFIRM_BY_CUE_INDEX` and `MOVE_DECIDED` no longer violated
-anything and were removed. The full searches were not repeated.
+and a deferred anchor were changed. The model's variants `CONFIRM_BY_CUE_INDEX` and `MOVE_DECIDED` violate nothing
+under this rule, so they are [checked without it](kept-entry-checks.md).
 
 **The system test.** Its original form required the old sink's frames to equal the final log. That failed in 1 of 10 runs
 with the fix, on an `unconfirmed` cue that the old sink had not released. The voters cannot know that, so the test permits
