@@ -69,6 +69,7 @@ void Leader::receive_reply(const Origin& origin, const AppendReply& reply) {
   progress.received_index = std::max(progress.received_index, reply.received_index);
   progress.durable_index = std::max(progress.durable_index, reply.durable_index);
   progress.sync_duration = reply.sync_duration;
+  progress.has_fast_sink_link = reply.has_fast_sink_link;
   progress.reply_time = context_.now;
 
   auto& pipeline = pipelines_[origin.node.value];
@@ -178,20 +179,35 @@ LogIndex Leader::get_readmit_index() const {
   return progress_[context_.id.value].readmit_index;
 }
 
-std::optional<NodeId> Leader::find_successor(LogIndex commit_index) const {
+template <typename Predicate>
+std::optional<NodeId> Leader::find_current_follower(LogIndex commit_index,
+                                                    Predicate predicate) const {
   const auto& own = progress_[context_.id.value];
-  if (own.sync_duration < kSlowSyncDuration || own.durable_index >= commit_index)
-    return std::nullopt;
   const auto healthy = get_healthy_voters(commit_index);
   for (NodeId voter; voter.value < progress_.size(); ++voter) {
     const auto& progress = progress_[voter.value];
     if (healthy[voter.value] && progress.received_index == own.received_index &&
-        progress.durable_index >= commit_index &&
-        progress.sync_duration * kHandoverSpeedRatio < own.sync_duration) {
+        progress.durable_index >= commit_index && predicate(progress)) {
       return voter;
     }
   }
   return std::nullopt;
+}
+
+std::optional<NodeId> Leader::find_successor(LogIndex commit_index) const {
+  const auto& own = progress_[context_.id.value];
+  if (own.sync_duration < kSlowSyncDuration || own.durable_index >= commit_index)
+    return std::nullopt;
+  return find_current_follower(commit_index, [&](const Progress& progress) {
+    return progress.sync_duration * kHandoverSpeedRatio < own.sync_duration;
+  });
+}
+
+std::optional<NodeId> Leader::find_fast_follower(LogIndex commit_index) const {
+  // A successor with a slow disk would hand back.
+  return find_current_follower(commit_index, [](const Progress& progress) {
+    return progress.has_fast_sink_link && progress.sync_duration < kSlowSyncDuration;
+  });
 }
 
 }  // namespace cuelock

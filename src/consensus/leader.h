@@ -27,6 +27,8 @@ class Leader {
   [[nodiscard]] LogIndex get_readmit_index() const;
   /// An up-to-date follower with a much faster disk, if this voter's disk is slow.
   [[nodiscard]] std::optional<NodeId> find_successor(LogIndex commit_index) const;
+  /// An up-to-date follower with a fast link to the sink.
+  [[nodiscard]] std::optional<NodeId> find_fast_follower(LogIndex commit_index) const;
 
  private:
   /// What one incarnation of a voter has reported.
@@ -40,6 +42,7 @@ class Leader {
     LocalTime reply_time = kDistantPast;
     /// For how long it has replied without receiving the entries that it lacks.
     Duration stall_duration{};
+    bool has_fast_sink_link = false;
 
     [[nodiscard]] bool can_store_entries() const;
   };
@@ -53,6 +56,10 @@ class Leader {
 
   template <typename Predicate>
   [[nodiscard]] bool has_quorum_where(QuorumRule rule, Predicate predicate) const;
+
+  template <typename Predicate>
+  [[nodiscard]] std::optional<NodeId> find_current_follower(LogIndex commit_index,
+                                                            Predicate predicate) const;
 
   NodeContext& context_;
   VoterStore& store_;

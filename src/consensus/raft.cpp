@@ -170,9 +170,23 @@ void Raft::poll_leader(Leader& leader) {
     step_down();
   } else if (const auto successor = leader.find_successor(commit_index_)) {
     context_.record_event("slow_disk_handover");
-    context_.send_message(*successor, Handover{store_.get_term()});
-    step_down();
+    hand_over(*successor);
+  } else if (sink_round_trips_.is_slow()) {
+    if (const auto follower = leader.find_fast_follower(commit_index_)) {
+      context_.record_event("slow_link_handover");
+      hand_over(*follower);
+    }
   }
+}
+
+void Raft::hand_over(NodeId successor) {
+  context_.send_message(successor, Handover{store_.get_term()});
+  step_down();
+}
+
+void Raft::observe_clock_reply(const Origin& origin, const ClockReply& reply) {
+  if (origin.node == context_.rig.get_sink() && reply.prober == context_.incarnation)
+    sink_round_trips_.add_round_trip(reply.probe_sent_at, origin.arrival);
 }
 
 void Raft::check_readmission(LogIndex readmit_index) {
@@ -212,7 +226,8 @@ void Raft::send_replies(Follower& follower) {
     context_.send_message(
         *follower.leader,
         AppendReply{state.term, follower.received_index, durable_index, follower.resend_after,
-                    store_.get_standing(), store_.get_sync_duration()},
+                    store_.get_standing(), store_.get_sync_duration(),
+                    sink_round_trips_.is_fast(context_.now)},
         probe_due ? Delivery::kProbe : Delivery::kUrgent);
     follower.reply_due = false;
     follower.resend_after.reset();

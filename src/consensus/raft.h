@@ -7,6 +7,7 @@
 #include "consensus/election_timer.h"
 #include "consensus/leader.h"
 #include "consensus/marker_verifier.h"
+#include "consensus/round_trip_monitor.h"
 
 namespace cuelock {
 
@@ -30,6 +31,7 @@ class Raft {
   void observe_term(Term term);
   void step_down();
   void observe_unreachable(NodeId node);
+  void observe_clock_reply(const Origin& origin, const ClockReply& reply);
   /// Merges released entries that come from the sink. Requires that there is no leader.
   void adopt_released_slice(const LogSlice& slice);
 
@@ -68,6 +70,7 @@ class Raft {
   void merge_slice(const LogSlice& slice);
   void poll_election(bool may_campaign, const RecoveryPermission& permission);
   void poll_leader(Leader& leader);
+  void hand_over(NodeId successor);
   void check_readmission(LogIndex readmit_index);
   void send_replies(Follower& follower);
   Follower& become_follower();
@@ -80,6 +83,7 @@ class Raft {
   LogIndex commit_index_;
   LeaderNotice notice_;
   VoterSet healthy_voters_;
+  RoundTripMonitor sink_round_trips_;
 };
 
 }  // namespace cuelock

@@ -121,6 +121,7 @@ struct AppendReply {
   std::optional<LogIndex> resend_after;
   Standing standing = Standing::kEmpty;
   Duration sync_duration{};
+  bool has_fast_sink_link = false;
 };
 
 /// Asks the receiver to start an election at once.

@@ -84,6 +84,7 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
           },
           [&](const ClockReply& reply) {
             clock_.receive_reply(origin, reply);
+            raft_.observe_clock_reply(origin, reply);
             commander_.observe_clock_reply(origin, reply);
           },
           [&](const auto&) {

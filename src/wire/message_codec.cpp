@@ -40,7 +40,7 @@ CUELOCK_SCHEMA(LeaderNotice, release, accepting, clock_bound)
 CUELOCK_SCHEMA(AppendRequest, term, slice, commit_index, readmit_index, readmit_incarnation,
                healthy_voters, notice, sequence)
 CUELOCK_SCHEMA(AppendReply, term, received_index, durable_index, resend_after, standing,
-               sync_duration)
+               sync_duration, has_fast_sink_link)
 CUELOCK_SCHEMA(Handover, term)
 CUELOCK_SCHEMA(ForwardedRequests, received_frame, level_time, scope, sizes, payloads, last_sequence,
                predecessor_sequence, sender, log_position, is_ambiguous)
