@@ -18,4 +18,5 @@ restore replaces that write.
 **Cost.** None.
 
 **Tests.** `OrderUnknownMuteTest.PanicThatIsAcknowledgedAtOnceMutes`,
-`CheckerAcceptsItOnlyForAStalledPanicAndUntilARestore`
+`CheckerAcceptsItOnlyForAStalledPanicAndUntilARestore`. The checker takes the unknown order from the voter, so
+`StalledPanicOfKnownOrderDoesNotMute` checks that claim.

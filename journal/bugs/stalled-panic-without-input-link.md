@@ -14,8 +14,11 @@ requests: it ignores the mute only if a panic has run, or playback has started, 
 
 **Rejected.** Muting regardless is the older bug, in which [a cut-off voter blacked a resumed show](late-panic-mute.md).
 
-**Cost.** One field in `SinkCommand`. A sink that started after the panic may have the later requests only in a
-snapshot, so it still ignores the mute if the voter lacks an entry.
+**Cost.** One field in `SinkCommand`.
+
+**Open.** If the sink also restarts after the panic, it still ignores the mute. It may have the later requests only in a
+snapshot, which does not tell when they arrived. The expected failure is
+`KnownBugCutOffVoterTest.RestartedSinkMutesForAStalledPanic`.
 
 **Tests.** `CutOffVoterTest.StalledPanicMutesABusyRigThroughAVoterThatCannotReceive` and, as controls,
 `SinkWithholdsTheLateMuteOfASupersededPanic` and `RestartedSinkWithholdsTheLateMuteOfASupersededPanic`

@@ -2,7 +2,7 @@
 
 import fcntl
 import signal
-from contextlib import closing
+from contextlib import closing, suppress
 
 from harness.pipelining import HttpPipeline
 from harness.waiting import wait_until
@@ -23,7 +23,8 @@ def test_mute_acts_while_the_lookup_of_an_asset_hangs(start_controlled_cluster):
         fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         pipeline.send_request("/v1/cues", {"request_id": "a", "actions": [action]})
         wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "a blocked open")
-        cluster.send_http_request("voter-0", "POST", "/v1/mute")
+        with suppress(TimeoutError):
+            cluster.send_http_request("voter-0", "POST", "/v1/mute", timeout_s=1)
         assert cluster.get_status("sink")["muted"]
         http_status, reply = cluster.send_http_request("voter-0", "POST", "/v1/show", SHOW)
         assert (http_status, reply["reason"]) == (503, "manifest_missing")

@@ -1,5 +1,7 @@
 // What a voter does and reports while it is cut off from the rig, and after it has returned.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/show_scenario.h"
 
 namespace cuelock::sim {
@@ -172,6 +174,16 @@ TEST_F(CutOffVoterTest, StalledPanicMutesThroughAVoterThatCannotReceive) {
 }
 
 TEST_F(CutOffVoterTest, StalledPanicMutesABusyRigThroughAVoterThatCannotReceive) {
+  cluster_->get_network().add_fault(nodes_, {follower_}, kLinkDown, 4s);
+  ASSERT_THAT(send_request(make_cue()), is_acknowledged());
+  advance_time(50ms);
+  cluster_->get_host(follower_).pause_process(300ms);
+  send_refused(make_transport(TransportVerb::kPanic));
+  advance_time(2s);
+  EXPECT_TRUE(muted_);
+}
+
+TEST_F(CutOffVoterTest, LaterCommandsThatStartNothingDoNotWithholdALateMute) {
   submit_stalled_panic();
   EXPECT_THAT(send_action({.type = ActionType::kPause, .surfaces = {kSurface0}}),
               is_acknowledged());
@@ -201,6 +213,17 @@ TEST_F(CutOffVoterTest, RestartedSinkWithholdsTheLateMuteOfASupersededPanic) {
   start_nodes({sink_});
   advance_time(3s);
   EXPECT_FALSE(muted_);
+}
+
+using KnownBugCutOffVoterTest = CutOffVoterTest;
+
+TEST_F(KnownBugCutOffVoterTest, RestartedSinkMutesForAStalledPanic) {
+  submit_stalled_panic();
+  kill_nodes({sink_});
+  start_nodes({sink_});
+  advance_time(3s);
+  constexpr auto kJournalPath = "journal/bugs/stalled-panic-without-input-link.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(muted_) << kJournalPath, kJournalPath);
 }
 
 TEST_F(CutOffVoterTest, MutesDoNotWaitForTheReplyToAnEarlierCommand) {

@@ -79,6 +79,17 @@ TEST_F(OrderUnknownMuteTest, CheckerAcceptsItOnlyForAStalledPanicAndUntilARestor
   EXPECT_FALSE(accepts_mute(checker));
 }
 
+TEST_F(OrderUnknownMuteTest, StalledPanicOfKnownOrderDoesNotMute) {
+  const auto voter = list_followers().front();
+  EXPECT_THAT(send_request(make_cue()), is_acknowledged());
+  advance_time(100ms);
+  cluster_->get_host(voter).pause_process(300ms);
+  advance_time(280ms);
+  EXPECT_THAT(send_request(make_transport(TransportVerb::kPanic), voter), is_acknowledged());
+  advance_time(300ms);
+  EXPECT_FALSE(muted_);
+}
+
 TEST_F(OrderUnknownMuteTest, PanicThatIsAcknowledgedAtOnceMutes) {
   const auto voter = list_followers().front();
   cluster_->get_host(voter).pause_process(210ms);
