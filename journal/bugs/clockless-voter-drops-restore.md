@@ -1,15 +1,17 @@
-# A voter without the show time drops a restore or drain
+# A voter without the show time dropped a restore or drain
 
-Open. **Found by** independent model testers of the core and of the clients, for a mute. That case is fixed.
+Fixed. **Found by** independent model testers of the core and of the clients, for a mute. The fix for that case covered no other command.
 
-**Symptom.** A voter restarts while the sink is down or unreachable. A restore or drain through it is `unconfirmed`, and has no effect
-when the sink returns. Through a voter that kept running, the same command gets the same answer and takes effect.
+**Symptom.** A voter restarted while the sink was down or unreachable. A restore or drain through it was `unconfirmed`, and had no effect
+when the sink returned. Through a voter that kept running, the same command got the same answer and took effect.
 
-**Cause.** A command [needs a show time](clockless-voter-cannot-mute.md) for its version. `SinkCommander::poll` drops one that has none
-after 2 s, and keeps only a mute.
+**Cause.** A command [needs a show time](clockless-voter-cannot-mute.md) for its version. `SinkCommander::poll` dropped one that had none
+after 2 s, and kept only a mute.
 
-**Why it is open.** The fix covered only the mute, whose loss shows a picture that the operator wanted hidden. A lost restore or
-drain is visible in the status and safe to repeat. The manual states the limit.
+**Fix.** It keeps every command but a takeover, and dates them in their order once it has the time. Versions rank by the sink's host and the era first, so a
+restore that took the current ones would end later mutes. It keeps the host that its voter knew of, and is dropped if the era has changed.
+The restore of a voter that kept running loses in the same cases.
 
-**Test.** `test_unconfirmed_command_of_a_voter_without_show_time_takes_effect`, a strict expected failure for each command. Both pass if the
-voter keeps running.
+**Limit.** A voter whose disk has missed the current era drops the restore, and the outputs stay muted.
+
+**Tests.** `UndatedRestoreTest` and `test_undated_commands.py`.

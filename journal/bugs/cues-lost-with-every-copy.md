@@ -23,4 +23,4 @@ no reachable disk, so the alternative is to wait, which is what happens without 
 
 Acknowledged cues survive both if the sink keeps its log, because no voter campaigns without its release.
 
-**Test.** `KnownBugRecoveryTest.AcknowledgedCueSurvivesTwoRollbacks`.
+**Tests.** `KnownBugRecoveryTest.AcknowledgedCueSurvivesTwoRollbacks` and `KnownBugForcedRecoveryTest`.

@@ -1,6 +1,6 @@
 # A link that lost only large datagrams blocked every cue
 
-Fixed for the voters, open for the sink. Found by an independent model tester of the core.
+Fixed. Found by an independent model tester of the core.
 
 **Symptom.** The leader's datagrams over 1,000 bytes were dropped, as by a wrong MTU. After one burst every cue was `unconfirmed`, with `ready`,
 `redundant` and no alarm. A follower that could not receive them counted as healthy.
@@ -12,7 +12,8 @@ without that quorum steps down.
 
 **Cost.** An entry that takes over 2 s to reach a majority causes an election. The faulty voter may lead again, and then blocks cues for another 2 s.
 
-**Open.** If the sink cannot receive large datagrams, cues are refused as `too_late` while the status says `ready`. No fix was attempted. Preflight
-detects a wrong MTU.
+**The sink.** If it could not receive large datagrams, cues were refused as `too_late` while the status said `ready`. Now a sink that hears the leader
+for 2 s without receiving any entry that it lacks tells the voters that it is not presenting. They raise `sink_unreachable` and refuse cues as
+`sink_unavailable`, and no node reports `ready`. Playback continues, and the sink's own status has no alarm. Cues resume when the link is repaired.
 
-**Tests.** `LargeDatagramTest`, and `KnownBugLargeDatagramTest` for the sink.
+**Tests.** `LargeDatagramTest`.

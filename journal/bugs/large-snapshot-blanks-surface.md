@@ -18,4 +18,4 @@ existing bounded batches. A sink still gets any snapshot, because the stage is d
 that. A partner that lacks the entries now sends it once the standby has asked in vain for 100 ms. That can blank ticks as before.
 
 **Test.** `LargeSnapshotTest` replaces an expected failure with 5,000 one-action cues, whose snapshot is below the limit and is still sent.
-Simulated code takes no time, so it checks the size of the messages.
+Simulated code takes no time, so it checks the size of the messages. `KnownBugLargeSnapshotTest` does the same with the partner as the only source.

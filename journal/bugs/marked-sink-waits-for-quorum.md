@@ -1,27 +1,35 @@
 # A sink with a valid marker stayed dark without a quorum
 
-Fixed if one voter runs. A regression from [the check for stale markers](stale-sink-marker.md), found by an independent model tester of the core.
+Fixed, unless no node that starts has any record of the show. A regression from [the check for stale markers](stale-sink-marker.md), found by an
+independent model tester of the core.
 
-**Symptom.** Every process was killed. The sink, the players and one voter of three restarted, and the sink did not present.
+**Symptom.** Every process was killed. The sink and the players restarted, with one voter of three or with none, and the sink did not present.
 
 **Cause.** Only a running clock or a majority of the voters confirmed a marker, with no timeout.
 
-**Fix.** After 500 ms, one voter that knows of no later tick suffices. The sink then probes each other voter before it gives that voter the time.
-If one knows of a later tick, the sink discards the marker and restarts in a new, muted era.
+**Fix.** After 500 ms, one witness that knows of no later tick suffices. A voter is a witness through its disk. A player is one through a
+marker of its own, with the era and the last tick that it has heard of. One player that took part in a later run reveals a stale marker,
+even against a voter that missed that run.
 
-**Failed attempt.** The first version needed no voter if the status change time of `cluster.toml` was the one in the marker, since a move by the rig
-file rewrites it. A model tester ran one night on a second host with the sink's address, which changes no file. On its return the sink rewound the
-clock, and the late voters followed it. A wait of 3 s only moved that race, so the file's time was removed again.
+The sink then probes each other voter before it gives that voter the time. If one knows of a later tick, the sink discards the marker and
+restarts in a new, muted era. After a run of under 20 s it used to inherit the rewound clock from the players again. Now it takes no clock that
+is over 100 ms before a tick that some node knows to have been presented.
 
-**What cannot be decided.** If every process has restarted and no voter of a later run answers, each node that the sink reaches is as if that run had
-not happened. So it cannot both resume from a valid marker and refuse a stale one. Two cases remain, each with a `KnownBugStaleStateTest`:
+**Failed attempt.** The first version needed no voter if the status change time of `cluster.toml` was the one in the marker. A model tester
+ran one night on a second host with the sink's address, which changes no file, and the sink rewound the clock on its return.
 
-- With no voter at all it stays dark, although its marker may be valid. Its outputs would be muted anyway, and a rewound clock is worse.
-- If its only voter has missed the whole later run, a stale marker repeats muted ticks until another voter starts. If that run was
-  shorter than about 20 s, the clock then stays rewound, because the restarted sink inherits it from the players.
+**What cannot be decided.** Take two histories in which every process has restarted. In one, the sink's marker is current. In the other, a sink
+has since run on another host, and each node that now answers has either missed that run or is a player that has rebooted. Every such node
+has the same state in both, so the sink must act the same in both. It either stays dark with a current marker or starts from a stale one.
+`KnownBugStaleStateTest` has both sides:
 
-A marker on each player would be a further witness, but needs a new file on every player's host. That was not built.
+- With no voter, and only players that have rebooted, it stays dark. Its outputs would be muted anyway, and a rewound clock is worse.
+- If all of its witnesses have missed the later run, it repeats muted ticks until a voter of that run starts.
 
-**Cost.** 500 ms before the first tick of such a start.
+A player's disk would survive a reboot, and so would narrow both cases. But players write nothing else to it, and the second case would remain.
 
-**Tests.** `SinkWithItsMarkerNeedsNoQuorumAfterEveryProcessHasRestarted` and `OneVoterRevealsAStaleMarker`.
+**Cost.** 500 ms before the first tick of such a start, and one marker file per player. A sink whose players have all returned to former hosts with it
+is now in the second case even without a voter; before, it stayed dark.
+
+**Tests.** `SinkWithItsMarkerNeedsNoVoterAfterEveryProcessHasRestarted`, `SinkWithItsMarkerNeedsNoQuorumAfterEveryProcessHasRestarted`,
+`OneVoterRevealsAStaleMarker`, `PlayerRevealsAStaleMarkerThatAnOutdatedVoterConfirms` and `ClockIsCorrectedAfterAShortRunOnAnotherHost`.

@@ -1,12 +1,21 @@
-# A restarting sink waits for a read that hangs
+# A restarting sink waited for a read that hung
 
-Open; no fix was attempted. Found by an independent model tester of the core.
+Fixed for the cue log. Found by an independent model tester of the core.
 
-**Symptom.** The sink crashes, and a read of its cue log takes 5 s. The stage is dark for 5.2 s, against 0.08 s with an erased log.
+**Symptom.** The sink crashed, and a read of its cue log took 5 s. The stage was dark for 5.2 s, against 0.08 s with an erased log.
 
-**Cause.** The sink reads its identity file and loads its log before its first tick, with no timeout.
+**Cause.** The sink loaded its log before its first tick, with no timeout.
 
-**Options.** A timeout could treat the read as failed. But such a sink stores nothing until it restarts, so a disk that is merely busy would
-cost the log's extra copy. The fix is to load the log in the background while the sink fetches it from the other nodes.
+**Fix.** A sink with its marker gives up a segment after 1 s, and fetches the log from the other nodes. Once it presents and has every
+entry, it renames the old segments to `NUMBER.orphaned` and stores the log again, so a disk that was merely busy does not cost that copy.
+Until then it leaves them unchanged. If it is not presenting 3 s after its start and the read has ended, it starts again and waits for its disk.
 
-**Test.** `test_hung_sink_disk.py`.
+**Rejected.** Loading in the background while the sink fetches the log. Two threads would then build logs in one spill file, and the stored
+hard state would have to be merged into a running sink.
+
+**Limit.** A sink without its marker still waits, because its log is then the only bound of its release. So does any node whose
+cluster file, key or identity file cannot be read.
+
+**Cost.** Such a start loses what a sink with an erased disk loses: the alarm `cue_missed` of earlier cues.
+
+**Tests.** `test_hung_sink_disk.py`.

@@ -9,12 +9,12 @@ Fixed. Found by independent model testers of the core and of the operator's tool
 **Fix.** Comparing it with the disk is not enough: on a former host both are equally old. So the sink's clock replies carry its
 last presented tick, and voters store that with their next write. A sink discards its marker if its disk has a later release, or
 if any node knows of a later tick or era. If no node has kept running, it first
-[waits for the voters](marked-sink-waits-for-quorum.md).
+[waits for a witness](marked-sink-waits-for-quorum.md).
 
 **Failed attempt.** Waiting for an election quorum, with each voter's output registers, broke the 250 ms limit in `WarmUpTest`.
 The clock replies of a plain majority suffice.
 
-**Cost.** After a restart of the whole rig without a reboot, the stage is dark until a voter runs. Voters whose
+**Cost.** After a restart of the whole rig without a reboot, the stage is dark until a voter or a player runs. Voters whose
 own markers are stale count as having lost records, so the clock then skips 5 minutes.
 
 **Tests.** The `StaleStateTest` cases about markers and old hosts. Voters that return to old hosts, with old disks and markers, are

@@ -8,16 +8,14 @@ so the voter counts as admitted. With one lagging voter it can elect a leader th
 **Cause.** A marker proves that a disk is current only if the voter has run nowhere else.
 
 **Fix.** Both moves rewrite `cluster.toml` while the voter is stopped on that host. If the file has changed since the last write of the
-cue log, a matching marker counts as missing, and the voter is unverified as after a reboot.
+cue log, a matching marker is distrusted, and the voter starts unverified.
 
 **Rejected.** A hash of the file's time in the marker would also distrust every voter whose file changed while it
 ran. A later crash with one voter down would then lose the quorum.
 
-**Not built.** The other voters' logs have the `Readmit` entry of the move. A candidate could ignore an admitted voter whose log lacks its own
-latest one. That needs no file times and would remove the cost below, but it changes the vote messages.
+**Regression.** At first any edit of `cluster.toml` while a voter was stopped had the effect of a reboot, which could
+[lose the quorum](cluster-file-edit-loses-quorum.md). Now the other voters confirm its marker.
 
-**Cost.** Any edit of `cluster.toml` while a voter is stopped has the effect of a reboot. With one voter of three dead, that [loses the quorum](cluster-file-edit-loses-quorum.md) until
-`cuelock recover --force`, as a model tester of the core showed. An edit while the voter runs, a second or more before its restart, does not. A host that missed both
-rewrites is still an [undetected rollback](cues-lost-with-every-copy.md).
+**Limit.** A host that missed both rewrites is still an [undetected rollback](cues-lost-with-every-copy.md).
 
 **Tests.** `VoterThatReturnsToAnOldHostElectsNoOutdatedLog` and `test_moved_voter.py`.
