@@ -76,6 +76,11 @@ std::optional<QuorumRule> Candidate::choose_rule(const RecoveryPermission& permi
       std::ranges::max(ballot_.supporters) == Standing::kEmpty) {
     return std::nullopt;
   }
+  // If a majority has lost records, the sink may have the only copy of a committed entry.
+  const auto empty_count = std::ranges::count(ballot_.supporters, std::optional(Standing::kEmpty));
+  if (permission.is_sink_log_unknown && !permission.forced &&
+      2 * static_cast<std::size_t>(empty_count) > context_.rig.voter_count)
+    return std::nullopt;
   if (is_met(QuorumRule::kUnanimous)) return QuorumRule::kUnanimous;
   if (permission.forced && is_met(QuorumRule::kForced)) return QuorumRule::kForced;
   return std::nullopt;

@@ -11,6 +11,8 @@ struct RecoveryPermission {
   std::optional<Term> sink_term;
   /// The operator has forced recovery.
   bool forced = false;
+  /// The sink has neither its marker nor a working disk, so it may hide released entries.
+  bool is_sink_log_unknown = false;
 };
 
 /// One attempt to become leader. The pre-vote changes no state on any voter, and shows which quorum

@@ -160,6 +160,8 @@ void Voter::poll() {
 
   RecoveryPermission permission{.forced = context_.now < forced_until_};
   if (is_sink_reachable()) permission.sink_term = sink_status_.term;
+  permission.is_sink_log_unknown =
+      sink_status_.cue_log_failing && sink_status_.release == LogPosition();
   raft_.poll(!lacks_released_entries(), permission);
   if (!raft_.get_leader() && lacks_released_entries()) {
     sink_fetcher_.set_recovery_forced(permission.forced);

@@ -43,6 +43,39 @@ TEST_F(SinkCopyTest, HungDiskOfTheSinkBlocksNoAcknowledgement) {
   }
 }
 
+class UnreadableSinkLogTest : public SinkCopyTest {
+ protected:
+  /// Every voter has lost the last cue, and the sink has failed to read its log after a reboot.
+  void SetUp() override {
+    SinkCopyTest::SetUp();
+    const auto old_log = get_disk(voters_[0]).read_log();
+    ASSERT_THAT(send_request(make_cue()), is_acknowledged());
+    kill_nodes(nodes_);
+    cut_power({sink_});
+    erase_disks(voters_);
+    get_disk(voters_[0]).replace_content(old_log);
+    get_disk(sink_).fail_reads(0, 1ms);
+    start_nodes(nodes_);
+    advance_time(2s);
+    ASSERT_FALSE(cluster_->find_leader());
+  }
+};
+
+TEST_F(UnreadableSinkLogTest, ElectionWaitsForTheSinksLog) {
+  kill_nodes({sink_});
+  start_nodes({sink_});
+  advance_time(kRecoveryTimeout);
+  EXPECT_EQ(presented_record_.show_frame, last_tick_);
+  EXPECT_EQ(presented_record_.cue_sequence, 1);
+  EXPECT_THAT(send_request(make_cue()), is_acknowledged());
+}
+
+TEST_F(UnreadableSinkLogTest, ForcedRecoveryDoesNotWait) {
+  cluster_->get_host(voters_[0]).force_recovery();
+  advance_time(kRecoveryTimeout);
+  EXPECT_THAT(send_request(make_cue()), is_acknowledged());
+}
+
 /// Only the sink's marker and the stopped nodes have the last release.
 class UnavailableReleaseTest : public SinkCopyTest {
  protected:
