@@ -10,6 +10,9 @@ Fixed for the cue log. Found by an independent model tester of the core.
 entry, it renames the old segments to `NUMBER.orphaned` and stores the log again, so a disk that was merely busy does not cost that copy.
 Until then it leaves them unchanged. If it is not presenting 3 s after its start and the read has ended, it starts again and waits for its disk.
 
+**Regression.** At first a sink that presented from a player's projection never returned to its log, so voters with erased disks could not copy it. A model
+tester found that. Such a sink now starts again too, but only when a voter asks for the entries, because that interrupts the picture.
+
 **Rejected.** Loading in the background while the sink fetches the log. Two threads would then build logs in one spill file, and the stored
 hard state would have to be merged into a running sink.
 

@@ -30,6 +30,12 @@ void LostReleaseDetector::observe_update(NodeId sender, const FeedUpdate& update
     first_query_time_ = context_.now;
 }
 
+bool LostReleaseDetector::has_recent_fetch() const {
+  return std::ranges::any_of(fetch_times_, [&](const auto& entry) {
+    return context_.now - entry.second <= kFetchLifetime;
+  });
+}
+
 bool LostReleaseDetector::is_release_lost() const {
   return last_query_time_ - first_query_time_ >= kQueryDuration;
 }

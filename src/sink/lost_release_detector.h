@@ -17,6 +17,7 @@ class LostReleaseDetector {
   void observe_update(NodeId sender, const FeedUpdate& update, LogPosition release);
 
   [[nodiscard]] bool is_release_lost() const;
+  [[nodiscard]] bool has_recent_fetch() const;
 
  private:
   NodeContext& context_;

@@ -3,11 +3,14 @@
 import fcntl
 import shutil
 import signal
+import time
 from contextlib import contextmanager
 from pathlib import Path
 
 from harness.media import list_alarm_codes
 from harness.waiting import wait_until
+
+OBSERVATION_S = 2
 
 
 def get_segment_path(cluster):
@@ -35,9 +38,16 @@ def test_sink_with_its_marker_presents_while_a_read_hangs(start_controlled_clust
     path = get_segment_path(cluster)
     wait_until(path.exists, "the sink's cue log")
     cluster.end_nodes(["sink"], signal.SIGKILL)
+
+    def count_starts():
+        return cluster.get_log_path("sink").read_text().count("presentation_started")
+
+    previous_count = count_starts()
     with block_segment_reads(cluster):
         old_inode = path.stat().st_ino
         cluster.start_nodes(["sink"])
+        time.sleep(OBSERVATION_S)
+        assert count_starts() > previous_count
         cluster.wait_for_status(is_presenting_and_storing, "a picture and a new cue log")
     assert path.with_suffix(".orphaned").stat().st_ino == old_inode
     cluster.wait_for_redundancy()
@@ -61,3 +71,14 @@ def test_sink_returns_to_its_log_if_no_other_node_has_it(start_controlled_cluste
         assert not cluster.get_status()["presenting"]
     cluster.wait_for_status(is_presenting_and_storing, "a picture from the old cue log")
     assert not get_segment_path(cluster).with_suffix(".orphaned").exists()
+
+
+def test_presenting_sink_returns_to_its_log_if_the_voters_need_it(start_controlled_cluster):
+    cluster = start_controlled_cluster()
+    cluster.end_nodes(["sink"], signal.SIGTERM)
+    cluster.end_nodes(cluster.voters, signal.SIGKILL)
+    cluster.replace_data_directory("voter-0")
+    with block_segment_reads(cluster):
+        cluster.start_nodes(["sink", "voter-0"])
+        cluster.wait_for_status(lambda status: status["presenting"], "a picture from a player")
+    cluster.wait_for_redundancy()
