@@ -124,6 +124,8 @@ bool TimingChecker::can_obtain_release(LogPosition release, NodeId player, Globa
     auto& host = cluster_.get_host(node);
     return host.is_running() && host.get_disk().get_synced_log().log.contains(release);
   };
+  const auto reported = reported_positions_.find(player);
+  if (reported != reported_positions_.end() && reported->second >= release) return true;
   const auto served = served_positions_.find(player);
   return served == served_positions_.end() || served->second.first >= release ||
          served->second.second < start || has_release(rig_.get_sink()) ||
@@ -166,6 +168,8 @@ void TimingChecker::observe_message(NodeId sender, NodeId destination, const Mes
       update != nullptr && rig_.get_role(sender) == Role::kPlayer) {
     served_positions_[sender] = {update->target, cluster_.get_time()};
   }
+  if (const auto* report = std::get_if<PlayerReport>(&message))
+    reported_positions_[sender] = std::max(report->release, report->held);
   const auto* request = std::get_if<AppendRequest>(&message);
   if (request == nullptr || request->term < leader_term_) return;
   if (std::exchange(leader_term_, request->term) != request->term) append_times_.clear();

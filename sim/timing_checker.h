@@ -48,8 +48,8 @@ class TimingChecker final : public Observer {
   [[nodiscard]] bool is_steady_source(NodeId source, NodeId node, Duration duration) const;
   /// Whether such a voter has stored the entries that the sink lacks.
   [[nodiscard]] bool can_fetch_from_voter(NodeId node, Duration duration) const;
-  /// False if `player` has answered a fetch after `start` without `release`, and neither the sink's
-  /// disk nor a running voter has that entry.
+  /// False if `player` has answered a fetch after `start` without `release`, has not reported it,
+  /// and neither the sink's disk nor a running voter has that entry.
   [[nodiscard]] bool can_obtain_release(LogPosition release, NodeId player, GlobalTime start) const;
   /// From when the voters, their disks and the links between them count as free of faults.
   [[nodiscard]] GlobalTime get_voter_recovery_time() const;
@@ -63,6 +63,8 @@ class TimingChecker final : public Observer {
   LogPosition restored_release_;
   /// The end of each player's log in its last answer to a fetch, and the time of that answer.
   std::map<NodeId, std::pair<LogPosition, GlobalTime>> served_positions_;
+  /// The later of the two positions in each player's last report.
+  std::map<NodeId, LogPosition> reported_positions_;
   bool sink_lacks_prefix_ = false;
   /// The last tick at which each voter lacked that position, or each player a good record.
   std::vector<GlobalTime> behind_times_ = std::vector<GlobalTime>(rig_.get_node_count());

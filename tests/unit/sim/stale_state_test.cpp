@@ -174,7 +174,7 @@ TEST_F(KnownBugStaleStateTest, OldHostWithAnOutdatedVoterRepeatsTicksOnlyUntilAn
 }
 
 TEST_F(KnownBugStaleStateTest, ClockIsCorrectedAfterAShortRunOnAnotherHost) {
-  const auto tick = return_to_old_host_with_outdated_voter(5s);
+  const auto tick = return_to_old_host_with_outdated_voter(0s);
   expect_no_rewind(tick);
   start_other_voters();
   EXPECT_GT(last_tick_, tick);
