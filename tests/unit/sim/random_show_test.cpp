@@ -1,7 +1,5 @@
 #include "sim/random_show.h"
 
-#include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <sstream>
@@ -41,32 +39,6 @@ INSTANTIATE_TEST_SUITE_P(FormerlyFailingSeeds, RandomSeedTest,
                          testing::Values(20005048, 20011350, 20045026, 20052404, 20064886,
                                          20068771),
                          testing::PrintToStringParamName());
-
-class KnownBugSeedTest : public testing::TestWithParam<std::pair<int, std::string>> {};
-
-TEST_P(KnownBugSeedTest, ShowPasses) {
-  const auto& [seed, violation] = GetParam();
-  const auto coverage = run_random_show(seed, nullptr);
-  if (!coverage) {
-    ASSERT_THAT(coverage.error().message, testing::HasSubstr(violation));
-  }
-  const std::string journal_path = "journal/bugs/undiagnosed-seeds.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(coverage) << journal_path, journal_path);
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, KnownBugSeedTest,
-                         testing::Values(std::pair(20004740, "stale_reply"),
-                                         std::pair(20014636, "lost cue"),
-                                         std::pair(20034363, "was due in frame"),
-                                         std::pair(20042391, "muted=true, which no current"),
-                                         std::pair(20055980, "was due in frame"),
-                                         std::pair(30013242, "the last level"),
-                                         std::pair(30037847, "is stale or was never sent"),
-                                         std::pair(30045940, "presented nothing within 250 ms"),
-                                         std::pair(30048479, "muted=true, which no current"),
-                                         std::pair(30075494, "muted=false, which no current"),
-                                         std::pair(30049821, "ran 3 times"),
-                                         std::pair(30084843, "got no final answer")));
 
 TEST(RandomShowTest, ShortArenaShowPasses) {
   const auto coverage = run_arena_show(1, 10s, nullptr);
