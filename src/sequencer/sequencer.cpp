@@ -14,7 +14,7 @@ constexpr Duration kMaxLogLead = 2s;
 constexpr std::size_t kMaxUndecidedCount = 8192;
 /// The leader sends its entries and heartbeats before it stamps more.
 constexpr std::size_t kMaxBatchCount = 2000;
-constexpr std::size_t kMaxBatchBytes = std::size_t{128} * 1024;
+constexpr std::size_t kMaxBatchBytes = std::size_t{32} * 1024;
 /// A batch of any size costs two syncs and up to two wake-ups per surface. The gap between batches
 /// therefore grows, from a sixth of this interval after a quiet period to all of it.
 constexpr Duration kSustainedBatchInterval = 4ms;

@@ -74,8 +74,8 @@ TEST_F(BlockedCueTest, LargeCuesDoNotAccumulateBeforeTheirRelease) {
   for (int index = 0; index < 3999; ++index) cluster_->submit_request(leader, make_request(cue));
   const auto& last = cluster_->submit_request(leader, make_request(cue));
   advance_time(190ms);
-  // A Reschedule of 1,000 such cues takes half of the election timeout.
-  EXPECT_LT(get_status(leader).last_index - first_index, 1000);
+  // At 48 surfaces, a step that handles 500 such cues can exceed the election timeout.
+  EXPECT_LT(get_status(leader).last_index - first_index, 250);
   EXPECT_THAT(wait_for_reply(last), is_acknowledged());
 }
 
