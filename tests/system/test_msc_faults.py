@@ -26,7 +26,6 @@ def test_grouped_gos_fire_once_under_mixed_faults(unstarted_show, scale):
             )
     record.cue_lists = {"main": [ListCue(str(number), []) for number in range(1, 20_000)]}
     (cluster.directory / "show.toml").write_text(format_show(record.cue_lists, voters))
-    cluster.lower_voter_priority()
     show.start_load()
     run_cuelock("show", "load", "--cluster", cluster.directory)
 

@@ -48,7 +48,6 @@ def assert_chain_is_intact(directory):
 def move_sink_to_tmpfs(cluster):
     cluster.end_nodes(["sink", *cluster.voters], signal.SIGTERM)
     cluster.move_data_to_tmpfs("sink")
-    cluster.lower_voter_priority()
     cluster.start_nodes(["sink", *cluster.voters])
     cluster.wait_for_redundancy()
 

@@ -48,7 +48,6 @@ def test_sink_restarts_during_a_chase(unstarted_show):
     stream_path = cluster.directory / "stream"
     stream_bytes = stream_path.write_bytes(encode_mtc(HOUR_FRAMES, STREAM_FRAME_COUNT))
     chunk_bytes = stream_bytes // (4 * STREAM_FRAME_COUNT)
-    cluster.lower_voter_priority()
     paths = start_load_with_readers(show, "mtc")
     with faults.kill_nodes(show, ["sink"]):
         old_directory = cluster.copy_data_directory("sink")

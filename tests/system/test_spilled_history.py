@@ -19,7 +19,6 @@ SCHEDULED_DELAYS_FRAMES = range(6, 900, 6)
 
 def start_load_with_scheduled_cues(show):
     """Returns the final replies to the scheduled cues."""
-    show.cluster.lower_voter_priority()
     show.start_load()
     show.acknowledge_play_cue(show.cluster.surfaces)
     generator = random.Random(1)

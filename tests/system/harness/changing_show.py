@@ -24,7 +24,6 @@ class ChangingShow(ListShow):
 
     def __init__(self, cluster, min_command_count):
         super().__init__(cluster, True, min_command_count)
-        cluster.lower_voter_priority()
         # The number of show loads with each status; None stands for no reply.
         self.load_counts = Counter()
         index = CONSOLE_COUNT + 1 + len(self._operators)
