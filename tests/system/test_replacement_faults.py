@@ -158,15 +158,23 @@ def list_kept_requests(record, cut_ns, replacement_ns):
     return sorted(requests, key=lambda request: request["log_index"])
 
 
-def assert_frames_match(record, ticks, kept_requests):
+def assert_frames_match(record, ticks, kept_requests, replacement_tick):
     """The old sink has released a prefix of `kept_requests`, each on the frame of its reply."""
     released = {
         item.request_id: item.request | item.reply for item in record.attempts if item.is_released
     }
     kept_ids = {request["request_id"] for request in kept_requests}
     early_lines = [line for line in record.execution_lines if line["request_id"] not in kept_ids]
+    # Only the old sink can have shown an acknowledged cue with a frame before the replacement.
+    shown_counts = [
+        index + 1
+        for index, request in enumerate(kept_requests)
+        if "actions" in request
+        and request["status"] == "acknowledged"
+        and request["assigned_frame"] <= replacement_tick
+    ]
     violations = []
-    for count in range(len(kept_requests) + 1):
+    for count in range(max(shown_counts, default=0), len(kept_requests) + 1):
         lines = early_lines + [item for item in kept_requests[:count] if "actions" in item]
         for index, request in enumerate(kept_requests):
             if target := released.get(request.get("target_request_id")):
@@ -199,7 +207,8 @@ def check_old_sink(record, old_rows, cut_ns, replacement_ns):
     assert not analyze_continuity(record, early_ticks).violations
     for check in (check_tick_order, check_agreement, check_epochs):
         assert not list(check(record, ticks))
-    assert_frames_match(record, ticks, list_kept_requests(record, cut_ns, replacement_ns))
+    kept_requests = list_kept_requests(record, cut_ns, replacement_ns)
+    assert_frames_match(record, ticks, kept_requests, early_ticks[-1].number)
 
 
 def test_old_sink_returns_after_an_election(unstarted_show, show, spare):
