@@ -8,6 +8,10 @@ whereas one blank tick of one surface fails.
 **Fix.** Ticks that are missing between two runs of the sink count within a performance that a command started or that
 is selected. Elsewhere a restart is usually planned.
 
-**Cost.** A performance that nobody ended fails `--strict` if a shutdown of the rig then leaves a gap in it.
+**Regression.** The first version failed every night after the first, as another model tester found: operators only start
+performances, so the overnight shutdown lies inside the last one. Without a `performance end`, an outage now counts only if the
+sink returned unmuted, unlike after a restart of the rig, and a later request belongs to that performance.
 
-**Test.** `RecordedShow.StrictFailsIfTheSinkWasDownDuringAPerformance`.
+**Cost.** In such a performance, a power loss of the whole rig or an outage after the last request still passes.
+
+**Tests.** `RecordedShow.StrictFailsIfTheSinkWasDownDuringAPerformance` and `InterruptedPerformance`.

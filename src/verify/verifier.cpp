@@ -15,18 +15,6 @@ constexpr Duration kMaxFirstTickDelay = 1s;
 /// A time service slews the clock of the recording, but not the show clock.
 constexpr Duration kMaxOriginDrift = 2ms;
 
-/// Whether ticks of a started or selected performance are missing between two runs of the sink.
-/// Outside those, a restart is usually planned.
-bool interrupts_performance(ShowFrame last_tick, ShowFrame next_tick,
-                            const VerificationReport& report) {
-  const auto& selected = report.selected_performance;
-  return next_tick > last_tick + 1 &&
-         std::ranges::any_of(report.performances, [&](const RecordedPerformance& performance) {
-           return (selected ? performance.number == selected->number : performance.number > 1) &&
-                  performance.contains(last_tick + 1);
-         });
-}
-
 }  // namespace
 
 Verifier::Verifier(Evidence evidence)
@@ -50,11 +38,7 @@ void Verifier::begin_sink_run(SinkMarker marker) {
 }
 
 void Verifier::check_tick(const ClosedTick& tick, std::int64_t dropped_count) {
-  if (std::exchange(is_new_sink_run_, false)) {
-    if (!sink_run_starts_.empty() && interrupts_performance(last_tick_, tick.tick, report_))
-      report_.incomplete = report_.lacks_ticks = true;
-    sink_run_starts_.insert(tick.tick);
-  }
+  if (std::exchange(is_new_sink_run_, false)) sink_run_starts_.insert(tick.tick);
   last_tick_ = tick.tick;
   track_sink_clock(tick);
   tick_checker_.check_tick(tick, dropped_count);

@@ -56,6 +56,40 @@ void check_copy_end(ShowFrame copy_frame, ShowFrame end_tick, const Rig& rig,
       end_tick.value, copy_frame.value));
 }
 
+/// The ticks from `start_tick` to `end_tick`, exclusive, are missing between two runs of the sink.
+struct SinkOutage {
+  ShowFrame start_tick;
+  ShowFrame end_tick;
+  /// As after a restart of the whole rig.
+  bool ends_muted = false;
+};
+
+/// Reports an outage during a started or selected performance. One that nobody has ended also spans
+/// the planned restarts after the show, so there the show must have continued.
+void check_outage(const SinkOutage& outage, const Verifier& verifier, VerificationReport& report) {
+  const auto performance = std::ranges::find_if(
+      report.performances, [&](const auto& other) { return other.contains(outage.start_tick); });
+  const auto& selected = report.selected_performance;
+  if (performance == report.performances.end() ||
+      (selected ? performance->number != selected->number : performance->number == 1))
+    return;
+  bool is_during_show =
+      performance->end_index && std::ranges::count(report.performances, *performance->end_index,
+                                                   &RecordedPerformance::start_index) == 0;
+  if (!is_during_show && !outage.ends_muted) {
+    verifier.visit_requests([&](const verify::LoggedRequest& logged) {
+      is_during_show |= logged.is_timed() && performance->contains(logged.position.index) &&
+                        logged.stamped.received_frame >= outage.end_tick;
+    });
+  }
+  if (!is_during_show) return;
+  report.incomplete = report.lacks_ticks = true;
+  report.warnings.push_back(
+      fmt::format("the sink was down for {} of performance {}, from tick {}",
+                  format_quantity(outage.end_tick - outage.start_tick, "tick"), performance->number,
+                  outage.start_tick.value));
+}
+
 }  // namespace
 
 Result<ClientHistory> read_recorded_history(const ClusterConfig& config,
@@ -83,6 +117,7 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   DamageList frame_damage;
   DamageList new_damage;
   ShowFrame first_unread_tick;
+  std::vector<SinkOutage> outages;
   // Damage can hide only the ticks between its readable neighbours.
   const auto classify_damage = [&](std::optional<ShowFrame> next_tick) {
     const bool is_outside =
@@ -93,6 +128,9 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   };
   const auto handle_tick = [&](const RecordedTick& recorded, bool first_of_sink_run) {
     classify_damage(recorded.tick.tick);
+    if (first_of_sink_run && first_unread_tick != ShowFrame() &&
+        first_unread_tick < recorded.tick.tick)
+      outages.push_back({first_unread_tick, recorded.tick.tick, recorded.tick.muted});
     first_unread_tick = recorded.tick.tick + 1;
     if (first_of_sink_run) verifier.begin_sink_run();
     verifier.check_tick(recorded.tick, recorded.dropped_count);
@@ -111,6 +149,7 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   }
 
   VerificationReport report = verifier.finish_report();
+  for (const SinkOutage& outage : outages) check_outage(outage, verifier, report);
   if (*copy_frame) check_copy_end(**copy_frame, first_unread_tick, config.rig, report);
   if (options.observe_request) verifier.visit_requests(options.observe_request);
   for (const auto& message : frame_damage) {

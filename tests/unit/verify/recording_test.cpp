@@ -341,6 +341,7 @@ TEST_F(RecordedShow, StrictFailsIfTheCopyEndsLongBeforeItWasStarted) {
 
 TEST_F(RecordedShow, StrictFailsIfTheSinkWasDownDuringAPerformance) {
   show.append_transport("start", {.verb = TransportVerb::kStartPerformance}, 120);
+  show.append_released_cue("later", 200, 138);
   show.sink_runs[135] = SinkMarker::kKept;
   show.ticks.erase(134);
   write_recording();
@@ -348,6 +349,40 @@ TEST_F(RecordedShow, StrictFailsIfTheSinkWasDownDuringAPerformance) {
   EXPECT_FALSE(verify_recording(config).value().has_passed(true));
   EXPECT_FALSE(verify_recording(config, {.performance = 2}).value().has_passed(true));
   EXPECT_TRUE(verify_recording(config, {.performance = 1}).value().has_passed(true));
+}
+
+/// The sink restarts at tick 133 of a performance that starts at tick 120.
+class InterruptedPerformance : public RecordedShow {
+ protected:
+  void SetUp() override {
+    show.append_transport("start", {.verb = TransportVerb::kStartPerformance}, 120);
+  }
+
+  bool passes_strictly() {
+    show.sink_runs[133] = SinkMarker::kKept;
+    show.ticks.erase(132);
+    write_recording();
+    const auto report = verify_recording(config).value();
+    EXPECT_THAT(report.violations, IsEmpty());
+    return report.has_passed(true);
+  }
+};
+
+TEST_F(InterruptedPerformance, FailsIfItIsEndedAfterTheOutage) {
+  show.append_transport("end", {.verb = TransportVerb::kEndPerformance}, 138);
+  EXPECT_FALSE(passes_strictly());
+}
+
+TEST_F(InterruptedPerformance, PassesIfOnlyTheNextStartFollows) {
+  show.append_transport("next", {.verb = TransportVerb::kStartPerformance}, 138);
+  EXPECT_TRUE(passes_strictly());
+}
+
+TEST_F(InterruptedPerformance, PassesIfTheRigRestartsBeforeTheNextStart) {
+  show.ticks.at(133).muted = true;
+  show.append_released_cue("line-check", 200, 135);
+  show.append_transport("next", {.verb = TransportVerb::kStartPerformance}, 138);
+  EXPECT_TRUE(passes_strictly());
 }
 
 TEST_F(RecordedShow, ExportsFailInADirectoryWithoutLogs) {
