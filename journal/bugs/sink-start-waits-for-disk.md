@@ -8,7 +8,7 @@ Fixed for the cue log. Found by an independent model tester of the core.
 
 **Fix.** A sink with its marker gives up a segment after 1 s, and fetches the log from the other nodes. Once it presents and has every
 entry, it renames the old segments to `NUMBER.orphaned` and stores the log again, so a disk that was merely busy does not cost that copy.
-Until then it leaves them unchanged. If it is not presenting 3 s after its start and the read has ended, it starts again and waits for its disk.
+Until then it leaves them unchanged. If it is not presenting 2 s after its start and the read has ended, it starts again and waits for its disk.
 
 **Regression.** At first a sink that presented from a player's projection never returned to its log, so voters with erased disks could not copy it. A model
 tester found that. Such a sink now starts again too, but only when a voter asks for the entries, because that interrupts the picture.
@@ -19,6 +19,6 @@ hard state would have to be merged into a running sink.
 **Limit.** A sink without its marker still waits, because its log is then the only bound of its release. So does any node whose
 cluster file, key or identity file cannot be read.
 
-**Cost.** Such a start loses what a sink with an erased disk loses: the alarm `cue_missed` of earlier cues.
+**Cost.** If no other node has the log, the stage is dark for at least 2 s and a second read. Such a start loses what a sink with an erased disk loses: the alarm `cue_missed` of earlier cues.
 
 **Tests.** `test_hung_sink_disk.py`.

@@ -60,8 +60,9 @@ void ReferenceClock::check_late_reply(NodeId sender, const ClockReply& reply) {
   if (reply.prober != context_.incarnation || context_.rig.get_role(sender) != Role::kVoter ||
       !unchecked_voters_[sender.value])
     return;
-  // The voter may have the current era from another voter.
-  if (reply.bound.era != bound_.era && proves_marker_stale(reply.bound)) {
+  // The voter may have the current era from another voter, but not a tick that is yet to come.
+  if ((reply.bound.era != bound_.era || reply.bound.presented_time > bound_.presented_time) &&
+      proves_marker_stale(reply.bound)) {
     is_marker_refuted_ = true;
   } else {
     unchecked_voters_.reset(sender.value);
@@ -77,8 +78,10 @@ void ReferenceClock::receive_bound(NodeId sender, const ClockReply& reply) {
     best_sample_.reset();
     extrapolated_offsets_.clear();
   }
-  if (reply.marked_bound && (!player_bound_ || proves_marker_stale(*reply.marked_bound)))
-    player_bound_ = reply.marked_bound;
+  if (reply.marked_bound) {
+    marked_players_.insert(sender);
+    has_player_objection_ = has_player_objection_ || proves_marker_stale(*reply.marked_bound);
+  }
   if (reply.bound.sink_generation >= get_host_generation(context_.incarnation))
     highest_presented_time_ = std::max(highest_presented_time_, reply.bound.presented_time);
   highest_limit_ = std::max(highest_limit_, reply.bound.limit);
@@ -171,8 +174,8 @@ bool ReferenceClock::proves_marker_stale(const ClockBound& bound) const {
 
 void ReferenceClock::discard_stale_marker() {
   // A player's marker may be from an era that never reached the voters, so they take precedence.
-  const bool is_stale = proves_marker_stale(bound_) || (!is_marker_confirmed() && player_bound_ &&
-                                                        proves_marker_stale(*player_bound_));
+  const bool is_stale =
+      proves_marker_stale(bound_) || (!is_marker_confirmed() && has_player_objection_);
   if (!is_stale || !is_collection_complete()) return;
   context_.record_event("stale_marker_discarded");
   marked_time_.reset();
@@ -228,7 +231,10 @@ bool ReferenceClock::may_trust_marker() {
   if (!marked_time_) return false;
   if (is_marker_confirmed()) return true;
   // Without a witness, a former host with its old disk looks exactly like a current one.
-  return (voters_with_bound_.any() || player_bound_) &&
+  // A few players may share the sink's host, or its side of a partition of a running rig.
+  const bool has_most_players =
+      2 * marked_players_.size() > context_.rig.surfaces.size() * kSlotCount;
+  return (voters_with_bound_.any() || has_most_players) &&
          context_.check_deadline(first_reply_time_ + kMarkerConfirmationTimeout);
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "clock/clock_estimator.h"
 #include "consensus/quorum.h"
@@ -101,8 +102,9 @@ class ReferenceClock {
   std::map<NodeId, Duration> extrapolated_offsets_;
   Supporters answered_voters_;
   VoterSet voters_with_bound_;
-  /// A `ClockReply::marked_bound`: one that proves the marker stale, if any does.
-  std::optional<ClockBound> player_bound_;
+  /// The senders of a `ClockReply::marked_bound`, and whether one of those proves the marker stale.
+  std::set<NodeId> marked_players_;
+  bool has_player_objection_ = false;
   bool recovery_forced_ = false;
   LocalTime first_reply_time_ = kDistantFuture;
   std::int64_t collection_probe_count_ = 0;

@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kLogReadTimeout = 1s;
 /// A sink that no other node has served by then returns to its own log, once that is readable.
 /// That interrupts a picture from a player's projection, so it then waits until a voter needs it.
-constexpr Duration kLogFetchTimeout = 3s;
+constexpr Duration kLogFetchTimeout = 2s;
 
 /// Converts `presented_at` from the sink's local time to the frame log's CLOCK_MONOTONIC.
 class SlewedTimeRecorder final : public TickRecorder {
@@ -85,6 +85,7 @@ void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& lo
     if (!sink.is_storing_command()) hub.deliver_replies(std::exchange(replies, {}));
     if (input.status_requested) hub.deliver_status(sink.get_status());
   });
+  if (disk.has_read_timed_out()) return;
   // With its whole log, a restarted sink can serve players while no voter runs.
   // The timeout includes one retry of a write that failed while the disk was full.
   constexpr Duration kFlushTimeout = 1500ms;

@@ -98,9 +98,32 @@ TEST_F(StaleStateTest, OneVoterRevealsAStaleMarker) {
 
 TEST_F(StaleStateTest, SinkWithItsMarkerNeedsNoVoterAfterEveryProcessHasRestarted) {
   kill_nodes(nodes_);
-  EXPECT_LT(resume_presentation({sink_, players_[0]}), 60);
+  EXPECT_LT(resume_presentation(exclude_nodes(nodes_, voters_)), 60);
   EXPECT_EQ(presented_record_.show_frame, last_tick_);
   EXPECT_EQ(presented_record_.cue_sequence, 1);
+}
+
+TEST_F(StaleStateTest, SinkThatRestartsWithOnePlayerWhileCutOffInheritsTheClock) {
+  const NodeList nodes{sink_, players_[0]};
+  kill_nodes(nodes);
+  isolate_nodes(nodes, 2s);
+  const auto tick = last_tick_;
+  start_nodes(nodes);
+  advance_time(3s);
+  EXPECT_FALSE(muted_);
+  EXPECT_NEAR(last_tick_ - tick, 180, 2);
+}
+
+TEST_F(StaleStateTest, PlayerOfTheOldHostConfirmsNoStaleMarker) {
+  kill_nodes(nodes_);
+  const auto player_marker = get_disk(players_[0]).read_marker();
+  restore_sink_host(run_rig_without_marker());
+  get_disk(players_[0]).write_marker(player_marker);
+  const auto tick = last_tick_;
+  start_nodes({sink_, players_[0]});
+  advance_time(3s);
+  EXPECT_EQ(last_tick_, tick);
+  resume_presentation(nodes_);
 }
 
 TEST_F(StaleStateTest, PlayerRevealsAStaleMarkerThatAnOutdatedVoterConfirms) {
