@@ -13,6 +13,7 @@ majority it answers `no_quorum`.
 **Rejected.** Holding the commands behind it would let a typing error delay a GO or a panic. They pass instead, and the
 held packet is then refused as `superseded`, so that it never runs out of order.
 
-**Cost.** The reply to a typing error in a surface name takes one round trip between the voters.
+**Cost.** The reply to a typing error in a surface name takes one round trip between the voters. The first version
+[let a held fader value replace a newer one](held-fader-replaces-newer.md).
 
 **Tests.** `NewGroupTest.*`, `test_osc_does_not_call_a_new_group_unknown`

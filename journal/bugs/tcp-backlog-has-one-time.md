@@ -17,4 +17,7 @@ input behind it counts from the start of the stall, as one from MIDI does.
 **Cost.** No fix can recover the order of a command that has input on both sides. A GO that really followed a Stop on
 another connection can then run before it, and a fader value can lose to an older one that was set during the stall.
 
+The first version also moved a GO before [a datagram](stalled-go-passes-datagram.md) and
+[a panic](earlier-go-supersedes-stalled-panic.md).
+
 **Tests.** `BacklogOrderTest.*`, `BacklogLevelTest.*`, `test_later_input_does_not_renew_a_command_in_a_short_stall`

@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kMaxDatagramBytes = 65'536;
 /// Other sockets are served after this many.
 constexpr int kMaxDatagramsPerEvent = 32;
+/// The backlog of a stall is read for this long, so that the hub can sort all of it.
+constexpr Duration kMaxBacklogReadTime = 50ms;
 
 Ipv4Address resolve_host(const std::string& host_name) {
   const auto address = resolve_address(host_name, 0);
@@ -125,12 +127,17 @@ void AdapterContext::listen_for_midi(const std::filesystem::path& path, MidiHand
 }
 
 void AdapterContext::receive_datagrams(DatagramPort& port) {
-  for (int count = 0; count < kMaxDatagramsPerEvent; ++count) {
+  const auto start_time = read_monotonic_clock();
+  for (int count = 1;; ++count) {
     const auto datagram = port.socket.receive_bytes(receive_buffer_);
     if (!datagram || datagram->bytes.empty()) return;
     if (const auto console = admit_sender(datagram->sender.host)) {
       for (const auto& handler : port.handlers) handler(*datagram, *console);
     }
+    if (count < kMaxDatagramsPerEvent) continue;
+    const bool is_backlog = datagram->arrival < start_time &&
+                            hub_.get_stream_arrival(datagram->arrival).uncertainty > Duration();
+    if (!is_backlog || read_monotonic_clock() - start_time > kMaxBacklogReadTime) return;
   }
 }
 

@@ -9,14 +9,18 @@ namespace cuelock {
 void sort_by_arrival(std::vector<ControlAttempt>& attempts) {
   std::map<std::uint64_t, LocalTime> stream_times;
   std::multimap<LocalTime, ControlAttempt> sorted;
-  // The sockets that are read from here on became readable after this time.
+  // The sockets that are read from here on became readable after this time. Each datagram counts
+  // as the first of its socket.
   auto readable_time = kDistantPast;
+  // The voter orders requests against a panic by their intervals, and refuses those that may
+  // precede it. One that ran before the panic with its later time would supersede it.
+  const bool has_panic =
+      std::ranges::any_of(attempts, [](const auto& attempt) { return attempt.request.is_panic; });
   for (auto& attempt : std::exchange(attempts, {})) {
     const auto& arrival = attempt.arrival;
     auto time = arrival.latest;
-    if (!arrival.has_later_input) {
-      if (arrival.stream_id != 0 && !arrival.has_earlier_input)
-        readable_time = std::max(readable_time, time);
+    if (has_panic || !arrival.has_later_input) {
+      if (!arrival.has_earlier_input) readable_time = std::max(readable_time, time);
     } else if (starts_playback(attempt.request.to_request())) {
       time = std::clamp(readable_time, arrival.get_earliest(), time);
     } else if (!arrival.has_earlier_input) {

@@ -148,7 +148,7 @@ struct ControlHub::State {
   std::uint64_t generated_id_count = 0;
   AttemptTable attempts;
   Arrival last_request_arrival{kDistantPast};
-  std::int64_t request_count = 0;
+  std::int64_t command_count = 0;
 
   std::optional<ControlInput> staged_input;
   std::mutex input_mutex;
@@ -213,8 +213,8 @@ const ReplyCounters& ControlHub::get_counters() const {
   return state_->attempts.get_counters();
 }
 
-std::int64_t ControlHub::get_request_count() const {
-  return state_->request_count;
+std::int64_t ControlHub::get_command_count() const {
+  return state_->command_count;
 }
 
 std::string ControlHub::generate_request_id(std::string_view prefix) {
@@ -224,7 +224,7 @@ std::string ControlHub::generate_request_id(std::string_view prefix) {
 void ControlHub::submit_request(const Request& request, Arrival arrival, ReplyHandler on_reply,
                                 std::uint64_t connection_id) {
   state_->last_request_arrival = arrival;
-  ++state_->request_count;
+  ++state_->command_count;
   state_->attempts.add_request(connection_id, request, arrival, std::move(on_reply),
                                state_->stage_input());
 }
@@ -236,6 +236,7 @@ void ControlHub::submit_sink_command(SinkVerb verb, NodeId player, Arrival arriv
 }
 
 void ControlHub::submit_level(const Action& action, Arrival arrival, std::string group) {
+  ++state_->command_count;
   auto time = arrival.latest;
   if (arrival.is_expired(read_monotonic_clock())) {
     time = arrival.get_earliest();

@@ -85,8 +85,8 @@ class ControlHub {
   /// `on_show` runs after each change of the show, with the time at which its load arrived.
   void set_show_handler(std::function<void(LocalTime)> on_show);
   [[nodiscard]] const ReplyCounters& get_counters() const;
-  /// The number of calls of submit_request.
-  [[nodiscard]] std::int64_t get_request_count() const;
+  /// The number of requests and levels that were submitted.
+  [[nodiscard]] std::int64_t get_command_count() const;
   /// `prefix`, a random number of this process and a counter, for a sender that supplies no id.
   [[nodiscard]] std::string generate_request_id(std::string_view prefix);
 

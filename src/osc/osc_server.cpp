@@ -66,17 +66,17 @@ void OscServer::hold_packet(const OscPeer& peer, const std::vector<OscMessage>& 
   auto& hub = context_.get_hub();
   hub.confirm_show(
       [this, &hub, peer, messages, arrival,
-       direct_count = hub.get_request_count() - held_request_count_](const Reply& reply) {
+       direct_count = hub.get_command_count() - held_command_count_](const Reply& reply) {
         --held_packet_count_;
         auto translation = translate_messages(messages, arrival.latest);
         if (!translation && reply.status != ReplyStatus::kAcknowledged)
           return refuse_held_packet(peer, messages, reply.reason);
         // No command waits behind a held packet, so that must not run after one.
-        const auto request_count = hub.get_request_count();
-        if (translation && request_count - held_request_count_ != direct_count)
+        const auto command_count = hub.get_command_count();
+        if (translation && command_count - held_command_count_ != direct_count)
           return refuse_held_packet(peer, messages, RefusalReason::kSuperseded);
         submit_translation(peer, messages, std::move(translation), arrival);
-        held_request_count_ += hub.get_request_count() - request_count;
+        held_command_count_ += hub.get_command_count() - command_count;
       });
 }
 

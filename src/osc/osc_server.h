@@ -56,8 +56,8 @@ class OscServer {
   OscTcpListener tcp_listener_;
   std::vector<Session> sessions_;
   std::size_t held_packet_count_ = 0;
-  /// The part of ControlHub::get_request_count that came from held packets.
-  std::int64_t held_request_count_ = 0;
+  /// The part of ControlHub::get_command_count that came from held packets.
+  std::int64_t held_command_count_ = 0;
   /// Set while a session has feedback.
   Subscription subscription_;
 };

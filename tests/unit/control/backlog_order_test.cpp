@@ -32,6 +32,12 @@ class BacklogOrderTest : public testing::Test {
     }
   }
 
+  void read_datagram(TransportVerb verb, Duration age) {
+    attempts_.push_back({{},
+                         EncodedRequest({.request_id = "a", .command = TransportCommand{{{verb}}}}),
+                         {kStallStart + age}});
+  }
+
   std::vector<TransportVerb> sort_verbs() {
     sort_by_arrival(attempts_);
     std::vector<TransportVerb> verbs;
@@ -60,6 +66,18 @@ TEST_F(BacklogOrderTest, CommandFollowsTheOnlyInputOfAStreamThatWasReadableEarli
   read_stream({kStop}, 100ms);
   read_stream({kGo, kQuery}, 300ms);
   EXPECT_THAT(sort_verbs(), ElementsAre(kStop, kGo));
+}
+
+TEST_F(BacklogOrderTest, CommandFollowsADatagramThatWasReadEarlier) {
+  read_datagram(kStop, 40ms);
+  read_stream({kGo, kQuery}, 210ms);
+  EXPECT_THAT(sort_verbs(), ElementsAre(kStop, kGo));
+}
+
+TEST_F(BacklogOrderTest, NoCommandIsMovedBeforeAPanic) {
+  read_stream({kGo, kQuery}, 270ms);
+  read_datagram(kPanic, 170ms);
+  EXPECT_THAT(sort_verbs(), ElementsAre(kPanic, kGo));
 }
 
 TEST_F(BacklogOrderTest, LastCommandOfAStreamKeepsItsTime) {

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 
+#include <thread>
+
 #include "api/fixtures.h"
 #include "control/run_handlers.h"
 #include "osc/osc_server.h"
@@ -14,13 +16,13 @@ using testing::HasSubstr;
 
 class NewGroupTest : public testing::Test {
  protected:
-  void send_message(const std::string& address) {
+  void send_message(const std::string& address, std::vector<OscArgument> arguments = {}) {
     const auto& socket = context_.listen_for_datagrams({}, [](const auto&, const auto&) {});
     sockaddr_in bound{};
     socklen_t size = sizeof(bound);
     ASSERT_EQ(::getsockname(socket.get_descriptor(), reinterpret_cast<sockaddr*>(&bound), &size),
               0);
-    client_.send_bytes(encode_osc_message({address}),
+    client_.send_bytes(encode_osc_message({address, std::move(arguments)}),
                        {context_.get_address(), ntohs(bound.sin_port)});
   }
 
@@ -79,6 +81,27 @@ TEST_F(NewGroupTest, CommandDoesNotRunAfterALaterOne) {
   load_group();
   EXPECT_THAT(answer_query(query, {ReplyStatus::kAcknowledged}), HasSubstr("superseded"));
   EXPECT_TRUE(hub_.take_input().attempts.empty());
+}
+
+TEST_F(NewGroupTest, FaderValueDoesNotReplaceALaterOne) {
+  send_message("/surface/roof/layer/0/level", {0.1F});
+  const auto query = wait_for_input().show_attempts.at(0);
+  send_message("/surface/all/layer/0/level", {0.9F});
+  EXPECT_EQ(wait_for_input().levels.size(), 1);
+  load_group();
+  hub_.deliver_replies({{query, {ReplyStatus::kAcknowledged}}});
+  run_handlers(hub_);
+  EXPECT_TRUE(hub_.take_input().levels.empty());
+}
+
+using DatagramBacklogTest = NewGroupTest;
+
+TEST_F(DatagramBacklogTest, WholeBacklogOfAStallIsOneInput) {
+  constexpr std::size_t kDatagramCount = 200;
+  hub_.start_stall_detection();
+  std::this_thread::sleep_for(100ms);
+  for (std::size_t count = 0; count < kDatagramCount; ++count) send_message("/stop");
+  EXPECT_EQ(wait_for_input().attempts.size(), kDatagramCount);
 }
 
 TEST_F(NewGroupTest, NameIsInvalidOnlyWithAConfirmedShow) {
