@@ -97,6 +97,11 @@ void SimulatedMedia::delay_loads(Duration min_delay, Duration max_delay, Duratio
   delay_end_ = std::max(delay_end_, scheduler_.get_time() + duration);
 }
 
+void SimulatedMedia::damage_chunks(Duration duration) {
+  delay_loads(duration, duration, duration);
+  damage_end_ = scheduler_.get_time() + duration;
+}
+
 void SimulatedMedia::delay_staging(MediaVersion version, Duration duration) {
   delayed_version_ = version;
   staging_time_ = scheduler_.get_time() + duration;
@@ -109,6 +114,7 @@ bool SimulatedMedia::has_version(MediaVersion version) const {
 MediaStatus SimulatedMedia::get_status() const {
   MediaStatus status{version_,
                      has_version(version_) ? MediaPhase::kVerified : MediaPhase::kMissing};
+  if (scheduler_.get_time() < damage_end_) status.phase = MediaPhase::kRepairing;
   for (const auto& media : versions_) {
     if (has_version(media.version)) status.staged_versions.push_back(media.version);
   }

@@ -38,6 +38,8 @@ class SimulatedMedia final : public MediaSource, public Renderer {
   void clear_cache();
   /// For `duration`, a load takes from `min_delay` to `max_delay`. No load outlasts the fault.
   void delay_loads(Duration min_delay, Duration max_delay, Duration duration);
+  /// For `duration`, no load ends, and the status reports damaged chunks.
+  void damage_chunks(Duration duration);
   /// The player lacks `version` for `duration`. It replaces the previous call.
   void delay_staging(MediaVersion version, Duration duration);
   [[nodiscard]] GlobalTime get_fault_end() const;
@@ -57,6 +59,7 @@ class SimulatedMedia final : public MediaSource, public Renderer {
   Duration min_delay_{};
   Duration max_delay_{};
   GlobalTime delay_end_;
+  GlobalTime damage_end_;
   std::optional<MediaVersion> delayed_version_;
   GlobalTime staging_time_;
 };

@@ -80,10 +80,35 @@ std::optional<Refusal> find_layer_refusal(const StampedRequest& stamped,
   return Refusal{.reason = RefusalReason::kAssetInUse, .dependent_cue = *layer};
 }
 
+bool has_only_stops(const StampedRequest& stamped) {
+  const auto are_stops = [](const std::vector<Action>& actions) {
+    return std::ranges::count(actions, ActionType::kStop, &Action::type) == std::ssize(actions);
+  };
+  if (const auto* cue = std::get_if<Cue>(&stamped.request.command)) return are_stops(cue->actions);
+  return stamped.resolution &&
+         std::ranges::all_of(stamped.resolution->operations, [&](const auto& operation) {
+           return operation.layers.empty() &&
+                  std::ranges::all_of(operation.steps, are_stops, &Step::actions);
+         });
+}
+
+SurfaceSet find_damaged_surfaces(const StampInputs& inputs) {
+  SurfaceSet surfaces;
+  for (const auto& [player, status] : inputs.media_table.list_players()) {
+    if (status.phase == MediaPhase::kRepairing) surfaces.insert(inputs.rig.get_surface(player));
+  }
+  return surfaces;
+}
+
 void skip_surfaces(StampedRequest& stamped, const StampInputs& inputs) {
   auto skipped = inputs.ledger.get_state().out_of_service;
-  if (!inputs.dark_surfaces.empty())
-    skipped = skipped | (inputs.dark_surfaces - get_unskippable_surfaces(stamped));
+  if (!inputs.dark_surfaces.empty()) {
+    auto unskippable = get_unskippable_surfaces(stamped);
+    // Stopping a damaged clip is what ends the darkness.
+    if (!(unskippable & inputs.dark_surfaces).empty() && has_only_stops(stamped))
+      unskippable = unskippable - find_damaged_surfaces(inputs);
+    skipped = skipped | (inputs.dark_surfaces - unskippable);
+  }
   stamped.skipped_surfaces = stamped.get_addressed_surfaces() & skipped;
 }
 

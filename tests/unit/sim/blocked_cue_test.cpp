@@ -79,6 +79,29 @@ TEST_F(BlockedCueTest, LargeCuesDoNotAccumulateBeforeTheirRelease) {
   EXPECT_THAT(wait_for_reply(last), is_acknowledged());
 }
 
+TEST_F(BlockedCueTest, CueStopsTheDamagedClipThatMakesItsSurfaceDark) {
+  const Action play{.surfaces = {kSurface1}, .loop = true};
+  const Action stop{ActionType::kStop, {kSurface1}};
+  for (const auto& command :
+       {Command(Cue{{stop}}),
+        Command(TransportCommand{{{.verb = TransportVerb::kActions, .actions = {stop}}}})}) {
+    ASSERT_THAT(send_request(make_request(Cue{{play}})), is_acknowledged());
+    for (const auto player : list_players(kSurface1)) {
+      cluster_->get_host(player).get_media().clear_cache();
+      cluster_->get_host(player).get_media().damage_chunks(3s);
+    }
+    advance_time(1500ms);
+    ASSERT_TRUE(get_surface_status(kSurface1).dark);
+    EXPECT_THAT(send_request(make_request(Cue{{stop, play}})),
+                is_refused(RefusalReason::kSurfaceDark));
+    const auto reply = send_request(make_request(command));
+    ASSERT_THAT(reply, is_acknowledged());
+    EXPECT_EQ(reply.skipped_surfaces, std::vector{kSurface1});
+    advance_until([&] { return !get_surface_status(kSurface1).dark; }, 500ms);
+    advance_time(3s);
+  }
+}
+
 using KnownBugBlockedCueTest = BlockedCueTest;
 
 TEST_F(KnownBugBlockedCueTest, CueStopsTheClipThatMakesItsSurfaceDark) {
