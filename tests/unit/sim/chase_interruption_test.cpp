@@ -600,6 +600,21 @@ TEST_F(KnownBugChaseTest, CueThatRanEarlyAfterALongClockSkipDoesNotRunAgain) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(numbers.size(), kDenseCueCount) << kJournalFile, kJournalFile);
 }
 
+TEST_F(KnownBugChaseTest, CueThatALoadAddsWithinTheLeadOfAClockSkipRuns) {
+  load_list(make_song({30, 150}));
+  roll_from(0, 1500ms);
+  cut_power(nodes_);
+  start_nodes(nodes_);
+  advance_time(400ms);
+  load_list(make_song({30, 150, 75}));
+  advance_time(4s);
+  const auto numbers = compute_playback().cue_numbers;
+  EXPECT_THAT(numbers, testing::IsSupersetOf({"1", "2"}));
+  constexpr auto kJournalFile = "journal/bugs/load-within-clock-skip-loses-cue.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(numbers, testing::Contains("3")) << kJournalFile,
+                          kJournalFile);
+}
+
 using ListEditTest = ShowScenario;
 
 TEST_F(ListEditTest, PlayheadMovesWithEachLoad) {
