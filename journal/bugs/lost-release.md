@@ -14,6 +14,8 @@ under this rule, so they are [checked without it](kept-entry-checks.md).
 
 **The system test.** Its original form required the old sink's frames to equal the final log. That failed in 1 of 10 runs
 with the fix, on an `unconfirmed` cue that the old sink had not released. The voters cannot know that, so the test permits
-the old sink to lack a suffix of the entries in progress at the cut. It no longer permits any entry to move or be refused.
+the old sink to lack a suffix of the entries in progress at the cut. It no longer permits any entry to move or be refused,
+or the old sink to lack an acknowledged cue whose frame precedes the replacement. No protocol can satisfy the original form: the
+run in which the last offer reaches the old sink and the run in which it is lost look equal to the majority, and so have one log.
 
 **Tests.** `UnknownReleaseTest`, and the variant `MOVE_UNKNOWN`.

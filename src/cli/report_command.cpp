@@ -17,10 +17,31 @@ struct ReportArguments {
   bool json = false;
 };
 
+constexpr std::string_view kStartCommentPrefix = "<!-- The performance started at ";
+
+/// Distinguishes two performances with one number, as after a restore from backups.
+std::string format_start_comment(const RecordedPerformance& performance,
+                                 const std::string& cluster_id) {
+  return fmt::format("{}frame {} and log index {} of cluster {}. -->\n", kStartCommentPrefix,
+                     performance.start_frame.value, performance.start_index.value, cluster_id);
+}
+
+/// Renames the page at `path` if it is that of another performance.
+void preserve_other_page(const std::filesystem::path& path, const std::string& start_comment) {
+  const std::string html = read_file(path).value_or("");
+  if (html.find(kStartCommentPrefix) == std::string::npos || html.ends_with(start_comment)) return;
+  auto new_path = path;
+  for (int number = 1; std::filesystem::exists(new_path); ++number)
+    new_path.replace_filename(fmt::format("{}.earlier-{}.html", path.stem().string(), number));
+  std::filesystem::rename(path, new_path);
+  print_error(fmt::format("warning: {} was the page of another performance, and is now {}",
+                          path.string(), new_path.string()));
+}
+
 Result<ExitStatus> run_report(const ReportArguments& arguments) {
-  const auto pages = load_cluster_config(arguments.directory).and_then([&](const auto& config) {
-    return render_performance_pages(config, arguments.performance);
-  });
+  const auto config = load_cluster_config(arguments.directory);
+  if (!config) return tl::unexpected(config.error());
+  const auto pages = render_performance_pages(*config, arguments.performance);
   if (!pages) return tl::unexpected(pages.error());
 
   std::filesystem::path output_directory = arguments.output_directory;
@@ -34,8 +55,10 @@ Result<ExitStatus> run_report(const ReportArguments& arguments) {
   for (const auto& [performance, passed, incomplete, lacks_earlier_frame_logs, misses, html] :
        *pages) {
     const auto path = output_directory / fmt::format("performance-{}.html", performance.number);
+    const std::string start_comment = format_start_comment(performance, config->cluster_id);
+    preserve_other_page(path, start_comment);
     const bool kept = lacks_earlier_frame_logs && std::filesystem::exists(path);
-    if (!kept) write_file(path, html);
+    if (!kept) write_file(path, html + start_comment);
     results.push_back({{"performance", performance.number},
                        {"name", performance.name},
                        {"passed", passed},

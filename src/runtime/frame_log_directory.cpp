@@ -72,8 +72,15 @@ void rotate_frame_logs(const fs::path& data_directory, std::uint64_t max_bytes) 
   for (const auto& [id, path] : parts) {
     if (total_bytes <= max_bytes) return;
     total_bytes -= fs::file_size(path);
-    write_file(get_rotation_record_path(data_directory),
-               fmt::format("{}{}\n", kRecordPrefix, path.filename().string()));
+    const std::string record = fmt::format("{}{}\n", kRecordPrefix, path.filename().string());
+    try {
+      write_file(get_rotation_record_path(data_directory), record);
+    } catch (const std::system_error& error) {
+      // The record comes first so that no part looks lost, but only the removal makes space for it.
+      if (error.code() != std::errc::no_space_on_device) throw;
+      fs::remove(path);
+      write_file(get_rotation_record_path(data_directory), record);
+    }
     fs::remove(path);
   }
 }

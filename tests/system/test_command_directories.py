@@ -10,10 +10,11 @@ import subprocess
 import uuid
 from contextlib import closing
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
-from harness import media
+from harness import faults, media
 from harness.background import start_cuelock
 from harness.cluster import BINARY, COMMAND_TIMEOUT_S, Cluster, run_cuelock
 from harness.known_bugs import assert_bug_absent, expect_known_bug
@@ -134,6 +135,18 @@ def test_error_within_a_directory_listing_ends_only_that_listing(cluster, shim_p
     fault = {"LD_PRELOAD": shim_path, "FAILING_DIRECTORY": cluster.directory / name}
     result = run_unchecked(cluster.directory, "media", "list", **fault)
     assert result.returncode == 0 and "injected EIO" in result.stderr, result.stderr
+
+
+def test_rotation_frees_a_full_disk(cluster):
+    path = cluster.directory / "cluster.toml"
+    path.write_text("frame_log_budget_mb = 1\n" + path.read_text())
+    old_part_path = cluster.get_data_directory("sink") / "frames/00000001.frames"
+    old_part_path.parent.mkdir(parents=True)
+    old_part_path.write_bytes(b"x" * 2_000_000)
+    cluster.move_data_to_tmpfs("sink")
+    with faults.fill_disk(SimpleNamespace(cluster=cluster), "sink"):
+        start_nodes(cluster, cluster.nodes)
+        wait_until(lambda: not old_part_path.exists(), "the removal of the old part")
 
 
 @expect_known_bug("commands-list-data-directories")

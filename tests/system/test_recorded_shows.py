@@ -55,6 +55,9 @@ def test_recorded_show_verifies_and_continues(cluster):
         "the recorded state",
         "voter-0",
     )
+    # 0.1.0, which wrote markers of version 1, did not store drains.
+    if (directory / "expected/sink.marker").read_bytes()[0] > 1:
+        cluster.wait_for_surface("surface-0", lambda state: state["drained"], "the drain")
     assert cluster.run_command("show", "export").stdout == read_expected(cluster, "show.toml")
     for exchange in json.loads(read_expected(cluster, "requests.json")):
         body = json.dumps(exchange["body"])
@@ -62,3 +65,21 @@ def test_recorded_show_verifies_and_continues(cluster):
         assert reply | {"message": ""} == exchange["reply"] | {"message": ""}
     # The players continue the recorded layers, and `verify` recomputes their frames.
     assert cluster.finish_show("--transport") == expected_cues
+
+
+def test_report_keeps_the_page_of_another_performance_with_that_number(tmp_path):
+    output_directory = tmp_path / "reports"
+
+    def write_report(archive_path):
+        directory = tmp_path / archive_path.name
+        if not directory.exists():
+            run_cuelock("init", directory, "--surfaces", 2, "--voters", 1, "--assets", 4)
+            with tarfile.open(archive_path) as archive:
+                archive.extractall(directory)
+        run_cuelock("report", directory, "--performance", 2, "--output", output_directory)
+        return {path.name: path.read_text() for path in output_directory.iterdir()}
+
+    first_page = write_report(ARCHIVES[0])["performance-2.html"]
+    assert list(write_report(ARCHIVES[0])) == ["performance-2.html"]
+    pages = write_report(ARCHIVES[1])
+    assert pages.get("performance-2.earlier-1.html") == first_page != pages["performance-2.html"]
