@@ -176,6 +176,14 @@ class DuplicateRules {
     std::map<std::string, Undo> undos;
     /// The first press of each console that it stands for.
     std::map<std::string, Press> presses;
+
+    /// A copy that arrived before its console's Stop was merely delayed.
+    [[nodiscard]] const Undo* find_undo(const Press& copy) const {
+      const auto undo = undos.find(copy.get_console());
+      const bool is_earlier = undo != undos.end() && undo->second.logged->stamped.received_frame <=
+                                                         copy.logged->stamped.received_frame;
+      return is_earlier ? &undo->second : nullptr;
+    }
   };
 
   void undo_gos(const Press& press) {
@@ -216,12 +224,11 @@ class DuplicateRules {
       return list.name == copy.operation.list &&
              std::ranges::count(list.cues, original.resolved_cue_number, &ShowCue::number) > 0;
     };
-    const auto undo = original.undos.find(copy.get_console());
+    const auto* undo = original.find_undo(copy);
     return copy.operation.verb == TransportVerb::kGo &&
            !original.presses.contains(copy.get_console()) &&
            is_within(original.press, copy, kGroupWindow) &&
-           std::ranges::any_of(show.lists, has_cue) && undo != original.undos.end() &&
-           !undo->second.requires_number;
+           std::ranges::any_of(show.lists, has_cue) && undo != nullptr && !undo->requires_number;
   }
 
   /// No panic is a copy of one that another console's command has followed.
@@ -249,7 +256,7 @@ class DuplicateRules {
     const auto& number = press.operation.cue_number;
     const bool has_actions = press.operation.verb == TransportVerb::kActions;
     const auto is_copy = [&](const Original& original, Duration window) {
-      if (!number.empty() && original.undos.contains(press.get_console())) return false;
+      if (!number.empty() && original.find_undo(press) != nullptr) return false;
       if (const auto last = last_original_indexes_.find(press.get_console());
           !press.is_go() && last != last_original_indexes_.end() &&
           original.press.logged->position.index < last->second)

@@ -26,9 +26,15 @@ PressChecker::PressChecker(Cluster& cluster)
   cluster.add_observer(*this);
 }
 
+void PressChecker::observe_request(const Attempt& attempt) {
+  first_send_times_.try_emplace(attempt.request.request_id, attempt.sent_at);
+}
+
 void PressChecker::observe_reply(const Attempt& attempt) {
   if (attempt.reply->log_index == LogIndex()) return;
-  const Press press{attempt, cluster_.get_fault_end()};
+  Press press{attempt, cluster_.get_fault_end()};
+  if (const auto first = first_send_times_.extract(attempt.request.request_id))
+    press.attempt.sent_at = std::min(attempt.sent_at, first.mapped());
   auto& earliest = presses_.try_emplace(attempt.reply->log_index, press).first->second;
   if (attempt.sent_at < earliest.attempt.sent_at) earliest = press;
 }

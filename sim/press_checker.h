@@ -13,13 +13,15 @@ class PressChecker final : public Observer {
  public:
   explicit PressChecker(Cluster& cluster);
 
+  void observe_request(const Attempt& attempt) override;
   void observe_reply(const Attempt& attempt) override;
   /// `shows` is ResolutionChecker::get_shows.
   void check_log(const verify::LogInterpreter& interpreter,
                  const std::map<LogIndex, Show>& shows) const;
 
  private:
-  /// The earliest attempt that was answered from one entry.
+  /// The earliest attempt that was answered from one entry, with the time of the first that may
+  /// have logged it.
   struct Press {
     Attempt attempt;
     /// The end of the last fault before its reply.
@@ -35,6 +37,8 @@ class PressChecker final : public Observer {
   /// The frames in which two voters receive requests differ from the true times by up to this.
   Duration tolerance_;
   std::map<LogIndex, Press> presses_;
+  /// By request id, its first attempt since the last logged answer.
+  std::map<std::string, GlobalTime> first_send_times_;
 };
 
 }  // namespace cuelock::sim

@@ -10,4 +10,7 @@
 | Spin | `CONFIRM_BY_CUE_INDEX` and `MOVE_DECIDED` were deleted, since no released entry moves any more. | They are checked with `KEEP=0`, and three new variants break today's rules. |
 | `check_duplicate_gos` | It repeats the product's rule, and trusts the logged frame of a voter's failure. | `PressChecker` adds rules on the consoles' true times and the true faults. |
 
+The first `PressChecker` took the simultaneous retries of two old, unanswered GOs for one press, in 1 of 20,000 seeds. It now dates a
+request by its first attempt.
+
 **Tests.** `KeptCueCheckerTest`, `KeptEntryChecks`, `PressCheckerTest` and `spec/cases.txt`.

@@ -125,8 +125,7 @@ GoFilter::MatchKind GoFilter::classify_match(const RecentOperation& operation,
   if (!is_go(operation.verb) && original.index < get_last_original_index(sender.console))
     return kNone;
   // The console has undone the original. Firing the named cue again restores what both intended.
-  if (sender.names_cue && std::ranges::count(original.undos, sender.console, &Undo::console) > 0)
-    return kNone;
+  if (sender.names_cue && find_undo(original, sender) != nullptr) return kNone;
   // A console may schedule the same command for several frames.
   const auto is_copy = [&](Duration window) {
     return is_within(sender.received_frame, first.received_frame, window) &&
@@ -194,7 +193,7 @@ std::optional<GoFilter::Duplicate> GoFilter::find_original(const StampedRequest&
                                                            ShowFrame voter_failure_frame) const {
   const auto operations = list_operations(stamped, show);
   const auto matches = match_operations(operations, show, voter_failure_frame);
-  if (operations.size() == 1 && matches[0] && is_undone(operations[0], *matches[0]))
+  if (operations.size() == 1 && matches[0] && is_undone(operations[0], *matches[0], show))
     return Duplicate{matches[0]->original_index, {}, recent_gos_[matches[0]->offset].cue_number};
   // A request runs whole or not at all. No GO may fire twice, and no new panic may be lost.
   std::optional<Duplicate> go;
@@ -235,12 +234,21 @@ bool GoFilter::is_ambiguous(const RecentOperation& operation) const {
          });
 }
 
-bool GoFilter::is_undone(const RecentOperation& operation, const Match& match) const {
+const GoFilter::Undo* GoFilter::find_undo(const RecentOperation& original, const Sender& copy) {
+  const auto undo = std::ranges::find(original.undos, copy.console, &Undo::console);
+  return undo != original.undos.end() && undo->received_frame <= copy.received_frame ? &*undo
+                                                                                     : nullptr;
+}
+
+bool GoFilter::is_undone(const RecentOperation& operation, const Match& match,
+                         const LoadedShow& show) const {
   if (operation.verb != TransportVerb::kGo) return false;
   const auto& original = recent_gos_[match.offset];
   const auto& sender = operation.senders.front();
-  const auto undo = std::ranges::find(original.undos, sender.console, &Undo::console);
-  return undo != original.undos.end() && undo->permits_unnumbered &&
+  const auto* undo = find_undo(original, sender);
+  // A load may have removed the cue.
+  return undo != nullptr && show.find_list(original.list, original.cue_number) != nullptr &&
+         undo->permits_unnumbered &&
          std::ranges::count(original.senders, sender.console, &Sender::console) == 0 &&
          is_within(sender.received_frame, original.senders.front().received_frame, kBackupWindow);
 }
@@ -295,7 +303,8 @@ void GoFilter::mark_undone_gos(const RecentOperation& operation) {
       continue;
     const auto previous = std::ranges::find(go.undos, console, &Undo::console);
     if (previous == go.undos.end()) {
-      go.undos.push_back({console, operation.index, !uses_playhead});
+      go.undos.push_back(
+          {console, operation.index, operation.senders.front().received_frame, !uses_playhead});
     } else if (uses_playhead) {
       previous->permits_unnumbered = false;
     }

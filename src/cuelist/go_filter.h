@@ -50,6 +50,7 @@ class GoFilter {
   struct Undo {
     std::string console;
     LogIndex index;
+    ShowFrame received_frame;
     /// False once the console has used the GO's playhead, or the GO's console has copied this
     /// command. A GO without a cue number may then mean another cue.
     bool permits_unnumbered = false;
@@ -97,7 +98,10 @@ class GoFilter {
                                          ShowFrame voter_failure_frame) const;
   [[nodiscard]] LogIndex get_last_original_index(const std::string& console) const;
   [[nodiscard]] bool is_ambiguous(const RecentOperation& operation) const;
-  [[nodiscard]] bool is_undone(const RecentOperation& operation, const Match& match) const;
+  /// Null unless the console of `copy` has undone `original`, and has sent `copy` after that.
+  [[nodiscard]] static const Undo* find_undo(const RecentOperation& original, const Sender& copy);
+  [[nodiscard]] bool is_undone(const RecentOperation& operation, const Match& match,
+                               const LoadedShow& show) const;
   void add_senders(const std::vector<RecentOperation>& operations, const Matches& matches);
   void expect_copies(const RecentOperation& operation, std::size_t operation_index,
                      const LoadedShow& show);

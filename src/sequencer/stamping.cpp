@@ -144,11 +144,8 @@ std::optional<Refusal> refuse_duplicate(StampedRequest& stamped,
     auto go = std::get<TransportCommand>(stamped.request.command).operations.front();
     go.list = show_inputs.show.find_list(go.list, go.cue_number)->name;
     go.cue_number = duplicate->undone_cue_number;
-    // A load may have removed the cue.
-    if (show_inputs.show.find_list(go.list, go.cue_number) != nullptr) {
-      numbered_go = TransportCommand{{std::move(go)}};
-      return std::nullopt;
-    }
+    numbered_go = TransportCommand{{std::move(go)}};
+    return std::nullopt;
   }
   stamped.target_frame = failure_frame;
   if (const auto index = duplicate->ambiguous_operation_index) {

@@ -56,7 +56,11 @@ def test_request_id_runs_again_directly_after_each_start(start_controlled_cluste
     cluster = start_controlled_cluster(voter_count=3)
     voters, log_indexes = cluster.voters * 10, []
     for cue_voter, start_voter in zip(voters, reversed(voters)):
-        reply = post_command(cluster, "cues", cue_voter, request_id="play", actions=[PLAY])
+        # An equal request could be the retry of a lost answer, so each has other content.
+        cue = {"request_id": "play", "actions": [PLAY], "max_delay_frames": 60 + len(log_indexes)}
+        reply = post_command(cluster, "cues", cue_voter, **cue)
         log_indexes.append(reply["log_index"])
         post_command(cluster, "performance/start", start_voter)
+    _, reply = cluster.send_http_request("voter-0", "POST", "/v1/cues", json.dumps(cue))
+    assert reply["reason"] == "ambiguous_retry", reply
     assert [line["log_index"] for line in cluster.finish_show()] == log_indexes

@@ -282,6 +282,33 @@ TEST_F(ConsoleGroupTest, HeldPanicDoesNotEndALaterScheduledGoThatHasPlayed) {
   EXPECT_NE(compute_playback().positions[0], kEmpty);
 }
 
+TEST_F(ConsoleGroupTest, CopyThatWasSentBeforeItsConsolesStopDoesNotFire) {
+  load_list(make_list(4));
+  const auto voter = list_followers().front();
+  for (const auto* number : {"", "2"}) {
+    send_request(make_transport(kGo, number, "main"));
+    drop_messages({voter}, voters_, is_message<ForwardedRequests>, 200ms);
+    const auto& copy = cluster_->submit_request(voter, make_transport(kGo, number, "backup"));
+    advance_time(100ms);
+    send_request(make_transport(kStop, {}, "backup"));
+    EXPECT_THAT(wait_for_reply(copy), is_refused(RefusalReason::kDuplicateGo));
+    advance_time(600ms);
+  }
+}
+
+TEST_F(ConsoleGroupTest, CopyOfAnUndoneGoIsAmbiguousOnceALoadHasRemovedItsCue) {
+  auto list = make_list(4);
+  load_list(list);
+  send_request(make_transport(kGo, {}, "main"));
+  send_request(make_transport(kStop, {}, "backup"));
+  list.cues.erase(list.cues.begin());
+  load_list(list);
+  advance_time(150ms);
+  const auto reply = send_request(make_transport(kGo, {}, "backup"));
+  EXPECT_THAT(reply, is_refused(RefusalReason::kDuplicateGo));
+  EXPECT_TRUE(reply.is_ambiguous_go);
+}
+
 TEST_F(ConsoleGroupTest, CueThatBothConsolesStoppedDoesNotFireAgain) {
   load_list(make_list(4));
   send_request(make_transport(kGo, {}, "main"));
@@ -318,6 +345,21 @@ TEST_F(PressCheckerTest, DetectsALateRefusalAndASecondRunOfOnePress) {
         .status = ReplyStatus::kAcknowledged, .log_index = copy.reply->log_index, .list = "main"};
   };
   EXPECT_THROW(check_copy(acknowledge_copy), Violation);
+}
+
+TEST_F(ConsoleGroupTest, SimultaneousRetriesOfTwoUnansweredGosAreNoSinglePress) {
+  load_list(make_list(4));
+  const auto voter = list_followers().front();
+  const std::array gos{make_transport(kGo, {}, "main"), make_transport(kGo, {}, "backup")};
+  for (const auto& go : gos) {
+    cluster_->submit_request(voter, go);
+    advance_time(1ms);
+    kill_nodes({voter});
+    start_nodes({voter});
+    advance_time(3s);
+  }
+  EXPECT_EQ(get_playhead(), 2);
+  for (const auto& go : gos) EXPECT_THAT(send_request(go), is_acknowledged());
 }
 
 using KnownBugConsoleGroupTest = ConsoleGroupTest;

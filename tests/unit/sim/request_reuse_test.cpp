@@ -56,6 +56,24 @@ TEST_F(RequestReuseTest, VoterThatLacksTheFirstRequestTooRunsTheSecond) {
   EXPECT_EQ(count_executed_cues(), 2);
 }
 
+TEST_F(RequestReuseTest, LaggingVoterRefusesAnEqualRequestAfterAStart) {
+  const auto voter = list_followers().front();
+  std::int64_t cue_count = 0;
+  for (const bool has_first_request : {false, true}) {
+    const auto request = make_cue();
+    if (has_first_request) {
+      send_request(request);
+      advance_time(50ms);
+    }
+    drop_messages(voters_, {voter}, is_message<AppendRequest>, 18ms);
+    drop_messages({sink_}, {voter}, is_message<SinkStatus>, 18ms);
+    if (!has_first_request) send_request(request);
+    start_performance();
+    EXPECT_THAT(send_request(request, voter), is_refused(RefusalReason::kAmbiguousRetry));
+    EXPECT_EQ(count_executed_cues(), ++cue_count);
+  }
+}
+
 TEST_F(RequestReuseTest, IdIsAvailableAfterTheVoterThatAnsweredHasFailed) {
   const auto voter = list_followers().front();
   const auto request = make_cue();

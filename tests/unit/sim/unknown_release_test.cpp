@@ -56,6 +56,17 @@ TEST_F(UnknownReleaseTest, CueThatWasNotShownIsUnconfirmedAndInEffect) {
   EXPECT_EQ(presented_record_.cue_sequence, 1);
 }
 
+TEST_F(UnknownReleaseTest, CueIsDeferredIfItsFrameIsKnownToHavePassedWithoutIt) {
+  // The sink reports the tick of this cue, which follows the frame of the unreleased one.
+  ASSERT_THAT(send_request(make_scheduled_cue(5)), is_on_time());
+  prevent_release();
+  const auto reply = send_before_power_loss(make_cue(), 100ms);
+  ASSERT_EQ(shown_cue_count_, 1);
+  EXPECT_THAT(reply, is_deferred());
+  advance_time(1s);
+  EXPECT_EQ(presented_record_.cue_sequence, 2);
+}
+
 TEST_F(UnknownReleaseTest, CancelIsUnconfirmedIfTheFrameOfItsTargetHasPassed) {
   for (const bool is_released : {true, false}) {
     const auto target = make_scheduled_cue(5);
