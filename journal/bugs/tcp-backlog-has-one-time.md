@@ -9,15 +9,19 @@ first. The GO ran after the Stop. By reading, an older TCP fader value replaced 
 
 **Fix.** Each message records whether input precedes and follows it in its backlog. Only the last keeps that time. The
 first follows the order in which the sockets became readable, which is that of their first bytes. Where neither
-decides, a request that starts playback takes the earliest possible time and any other the latest. A fader value with
-input behind it counts from the start of the stall, as one from MIDI does.
+decides, a request that starts playback takes the earliest possible time and any other the latest.
 
 **Rejected.** Refusing every command of unknown order would refuse cues in every short stall.
 
 **Cost.** No fix can recover the order of a command that has input on both sides. A GO that really followed a Stop on
-another connection can then run before it, and a fader value can lose to an older one that was set during the stall.
+another connection can then run before it.
 
 The first version also moved a GO before [a datagram](stalled-go-passes-datagram.md) and
 [a panic](earlier-go-supersedes-stalled-panic.md).
 
-**Tests.** `BacklogOrderTest.*`, `BacklogLevelTest.*`, `test_later_input_does_not_renew_a_command_in_a_short_stall`
+**Open.** An older TCP fader value can still replace a level that was set later in the stall. Dating a value with input
+behind it at the start of the stall was undone: an independent model tester showed that an accepted, newer value then
+lost to an earlier `level` cue, and left its layer black. The time of such a value cannot be known. The expected failure
+is `KnownBugBacklogTest.LaterInputDoesNotRenewAFaderValue`.
+
+**Tests.** `BacklogOrderTest.*`, `test_later_input_does_not_renew_a_command_in_a_short_stall`

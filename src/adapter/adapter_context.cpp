@@ -156,6 +156,17 @@ void AdapterContext::report_ignored_input(std::string_view protocol, std::string
   input_log_.write_warning(fmt::format("ignored {} from {}: {}", protocol, console, reason));
 }
 
+Arrival AdapterContext::get_level_arrival(const CommandOrigin& origin) const {
+  // No part of a MIDI backlog has a time, and a value from its start must not replace a newer one.
+  const auto& arrival = origin.arrival;
+  if (origin.protocol != "msc" || arrival.uncertainty == Duration() ||
+      arrival.is_expired(read_monotonic_clock()))
+    return arrival;
+  const bool follows_request = last_request_arrival_.stream_id == arrival.stream_id;
+  return {std::max(arrival.get_earliest(),
+                   follows_request ? last_request_arrival_.latest : kDistantPast)};
+}
+
 Result<> AdapterContext::submit_command(ConsoleCommand command, const CommandOrigin& origin,
                                         std::optional<LocalTime> due_time,
                                         ResultHandler on_result) {
@@ -192,11 +203,9 @@ Result<> AdapterContext::submit_command(ConsoleCommand command, const CommandOri
   request.asset_name_hashes = hub_.get_names().hash_played_names(request.command);
   const auto* cue = std::get_if<Cue>(&request.command);
   if (cue != nullptr && !due_time && std::ranges::all_of(cue->actions, is_level)) {
-    // Not even the last value of a MIDI backlog has a time.
-    auto arrival = origin.arrival;
-    arrival.has_later_input |= origin.protocol == "msc";
-    hub_.submit_levels(cue->actions, request.group_references, arrival);
+    hub_.submit_levels(cue->actions, request.group_references, get_level_arrival(origin));
   } else {
+    last_request_arrival_ = origin.arrival;
     ignored_gos_.observe_command();
     hub_.submit_request(request, origin.arrival, std::move(on_reply));
   }

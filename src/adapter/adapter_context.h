@@ -59,6 +59,7 @@ class AdapterContext {
   struct MidiPort;
 
   void receive_datagrams(DatagramPort& port);
+  [[nodiscard]] Arrival get_level_arrival(const CommandOrigin& origin) const;
 
   ControlHub& hub_;
   const ControlConfig& config_;
@@ -66,6 +67,8 @@ class AdapterContext {
   std::atomic<Duration> clock_offset_{Duration::min()};
   std::vector<char> receive_buffer_;
   IgnoredGos ignored_gos_;
+  /// A fader value behind this request in its stream must not count as older.
+  Arrival last_request_arrival_{kDistantPast};
   // Separate, so that a flood of one kind cannot hide the others.
   ThrottledLog sender_log_;
   ThrottledLog input_log_;

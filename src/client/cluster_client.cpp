@@ -25,6 +25,7 @@ constexpr Duration kPostTimeout = 2500ms;
 constexpr Duration kSinkLookupTimeout = 60s;
 /// For loading or exporting the largest show.
 constexpr Duration kShowTimeout = 60s;
+constexpr Duration kManifestReadTimeout = 3s;
 constexpr Duration kRetryInterval = 20ms;
 /// After this long without a leader, the show is read from any voter.
 constexpr Duration kShowLeaderTimeout = 1s;
@@ -200,7 +201,15 @@ Result<Reply> ClusterClient::load_show(std::string_view text, Duration retry_dur
 }
 
 Result<std::string> ClusterClient::export_show() const {
-  auto response = get_from_voter(get_route(Endpoint::kShowFile).path);
+  constexpr unsigned kServiceUnavailable = 503;
+  const auto path = get_route(Endpoint::kShowFile).path;
+  auto response = get_from_voter(path);
+  // The voter may still be reading a manifest that the show needs.
+  const auto deadline = read_monotonic_clock() + kManifestReadTimeout;
+  while (response && response->status == kServiceUnavailable && read_monotonic_clock() < deadline) {
+    std::this_thread::sleep_for(kRetryInterval);
+    response = get_from_voter(path);
+  }
   if (!response) return tl::unexpected(response.error());
   if (response->status / 100 == 2) return std::move(response->body);
   return tl::unexpected(parse_successful_response(*response).error());

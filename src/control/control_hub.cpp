@@ -147,7 +147,6 @@ struct ControlHub::State {
   std::string process_id = generate_random_hex(sizeof(std::uint64_t));
   std::uint64_t generated_id_count = 0;
   AttemptTable attempts;
-  Arrival last_request_arrival{kDistantPast};
   std::int64_t command_count = 0;
 
   std::optional<ControlInput> staged_input;
@@ -223,7 +222,6 @@ std::string ControlHub::generate_request_id(std::string_view prefix) {
 
 void ControlHub::submit_request(const Request& request, Arrival arrival, ReplyHandler on_reply,
                                 std::uint64_t connection_id) {
-  state_->last_request_arrival = arrival;
   ++state_->command_count;
   state_->attempts.add_request(connection_id, request, arrival, std::move(on_reply),
                                state_->stage_input());
@@ -237,17 +235,10 @@ void ControlHub::submit_sink_command(SinkVerb verb, NodeId player, Arrival arriv
 
 void ControlHub::submit_level(const Action& action, Arrival arrival, std::string group) {
   ++state_->command_count;
-  auto time = arrival.latest;
-  if (arrival.is_expired(read_monotonic_clock())) {
-    time = arrival.get_earliest();
-  } else if (arrival.has_later_input && arrival.uncertainty > Duration()) {
-    // The value must not replace a newer one, nor count as older than a request before it.
-    const auto& request = state_->last_request_arrival;
-    time = std::max(arrival.get_earliest(),
-                    request.stream_id == arrival.stream_id ? request.latest : kDistantPast);
-  }
-  state_->stage_input().levels.push_back(
-      {action, time, state_->attempts.get_last_attempt(), std::move(group)});
+  const bool is_expired = arrival.is_expired(read_monotonic_clock());
+  state_->stage_input().levels.push_back({action,
+                                          is_expired ? arrival.get_earliest() : arrival.latest,
+                                          state_->attempts.get_last_attempt(), std::move(group)});
 }
 
 void ControlHub::submit_levels(const std::vector<Action>& actions,

@@ -40,6 +40,13 @@ class FakeNode {
   void start_answering() { server_.start_thread(); }
   [[nodiscard]] std::uint16_t get_port() const { return server_.get_port(); }
 
+  /// Until the second query of its status, the node has a show that it cannot export.
+  void delay_manifest() {
+    const std::scoped_lock lock(mutex_);
+    remaining_query_count_ = 2;
+    server_.deliver_show(std::make_shared<Show>(Show{.asset_name_hashes = {1}}));
+  }
+
   /// The request ids received, and "recover" or "sink command" for the other inputs.
   std::vector<std::string> get_history() {
     const std::scoped_lock lock(mutex_);
@@ -50,6 +57,8 @@ class FakeNode {
   void answer_input() {
     const std::scoped_lock lock(mutex_);
     const auto input = server_.take_input();
+    if (input.status_requested && --remaining_query_count_ == 0)
+      server_.deliver_show(std::make_shared<Show>());
     if (input.status_requested) server_.deliver_status(status_);
     if (input.recovery_requested) history_.emplace_back("recover");
     for (const auto& command : input.sink_commands) {
@@ -69,6 +78,7 @@ class FakeNode {
   ReplyMap replies_;
   std::mutex mutex_;
   std::vector<std::string> history_;
+  int remaining_query_count_ = 0;
   TestServer server_;
 };
 
@@ -226,6 +236,13 @@ TEST_F(ClusterClientTest, DoesNotRetryAfterMaxDelayFrames) {
   EXPECT_EQ(client.submit_request(request).value().status, ReplyStatus::kUnconfirmed);
   EXPECT_THAT(silent.get_history(), ElementsAre("a"));
   EXPECT_THAT(second.get_history(), IsEmpty());
+}
+
+TEST_F(ClusterClientTest, RetriesTheExportWhileTheVoterReadsAManifest) {
+  status.leader = NodeId(0);
+  add_node(0).delay_manifest();
+  add_node(1);
+  EXPECT_TRUE(client.export_show());
 }
 
 using KnownBugClientTest = ClusterClientTest;
