@@ -191,6 +191,10 @@ class DuplicateRules {
     const auto verb = press.operation.verb;
     const auto [surfaces, layers] = press.collect_clip_layers();
     for (auto& go : originals_) {
+      // After a console's next GO, only a stop that it has not copied lets its earlier ones repeat.
+      if (fires_cue(verb) && go.press.get_console() == press.get_console() &&
+          go.press.operation.list == press.operation.list)
+        std::erase_if(go.undos, [](const auto& entry) { return entry.second.requires_number; });
       if (!fires_cue(go.press.operation.verb) || go.presses.contains(press.get_console()) ||
           go.press.logged->stamped.received_frame +
                   frame_rate_.count_frames(2 * kGroupRetryWindow) <

@@ -13,7 +13,8 @@ on one of its layers. A copy without a cue number takes the original's, so it do
 **Earlier attempts.** The first covered only numbered GOs after a Stop or panic. A model tester of the clients then showed the
 wrong cue or an empty stage after a lost GO, `stop_cue` or layer stop, in 9 of 9 runs.
 
-The second had two regressions. Another tester showed that a copy which was sent before its console's Stop, but delayed, fired
+The second had three regressions. In a dense sequence of numbered GOs, each repeat undid the next original, so 40 cues ran 79 times.
+The first console's next GO on that list now ends the repeats, except those after a stop. Another tester showed that a copy which was sent before its console's Stop, but delayed, fired
 after it; the copy must now arrive no earlier. In two simulator seeds, a copy whose cue a load had removed was refused without `go_ambiguous`.
 
 **Cost.** That cue starts twice. If two consoles send commands in different orders, some copies run, and
@@ -25,4 +26,4 @@ since, because it may then mean another cue. The same holds once the first conso
 **Tests.** `ConsoleGroupTest.BackupKeepsItsOrderAlthoughTheMainConsolesFirstCommandWasLost`,
 `NumberedGoPlaysAlthoughTheMainConsolesStopWasLost`, `UnnumberedGoPlaysAlthoughTheMainConsolesStopWasLost`,
 `GoPlaysAlthoughTheMainConsolesPreviousCommandOnItsLayerWasLost`, `CopyThatWasSentBeforeItsConsolesStopDoesNotFire`,
-`CopyOfAnUndoneGoIsAmbiguousOnceALoadHasRemovedItsCue` and `CueThatBothConsolesStoppedDoesNotFireAgain`.
+`DenseGosRecoverFromOneLostMessage`, `CopyOfAnUndoneGoIsAmbiguousOnceALoadHasRemovedItsCue` and `CueThatBothConsolesStoppedDoesNotFireAgain`.

@@ -296,6 +296,9 @@ void GoFilter::mark_undone_gos(const RecentOperation& operation) {
   const auto& console = operation.senders.front().console;
   for (auto& go : recent_gos_) {
     const bool uses_playhead = (is_go(verb) || verb == kSetPlayhead) && operation.list == go.list;
+    // This GO restores its console's order. Later repeats would undo it, and so on without end.
+    if (uses_playhead && fires_cue(verb) && go.senders.front().console == console)
+      std::erase_if(go.undos, [](const Undo& undo) { return !undo.permits_unnumbered; });
     const bool replaces_clip =
         (operation.layers & go.layers).any() && !(operation.surfaces & go.surfaces).empty();
     if (!(verb == kStop || is_panic(verb) || uses_playhead || replaces_clip) ||

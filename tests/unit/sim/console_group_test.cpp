@@ -309,6 +309,20 @@ TEST_F(ConsoleGroupTest, CopyOfAnUndoneGoIsAmbiguousOnceALoadHasRemovedItsCue) {
   EXPECT_TRUE(reply.is_ambiguous_go);
 }
 
+TEST_F(ConsoleGroupTest, DenseGosRecoverFromOneLostMessage) {
+  constexpr int kCueCount = 20;
+  constexpr int kBackupLag = 2;
+  load_list(make_list(kCueCount));
+  for (int number = 2; number <= kCueCount + kBackupLag; ++number) {
+    if (number <= kCueCount) send_request(make_transport(kGo, std::to_string(number), "main"));
+    if (number > kBackupLag)
+      send_request(make_transport(kGo, std::to_string(number - kBackupLag), "backup"));
+  }
+  advance_time(200ms);
+  EXPECT_EQ(compute_playback().cue_numbers.size(), kCueCount);
+  EXPECT_EQ(get_playhead(), kCueCount);
+}
+
 TEST_F(ConsoleGroupTest, CueThatBothConsolesStoppedDoesNotFireAgain) {
   load_list(make_list(4));
   send_request(make_transport(kGo, {}, "main"));
