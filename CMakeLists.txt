@@ -26,6 +26,7 @@ add_subdirectory(bench)
 add_subdirectory(fuzz EXCLUDE_FROM_ALL)
 add_executable(print_drop_frame_labels EXCLUDE_FROM_ALL tests/system/print_drop_frame_labels.cpp)
 target_link_libraries(print_drop_frame_labels PRIVATE cuelock_base)
-# Only for scripts/lint: the test compiles it, so that it also runs against an installed binary.
+# Only for scripts/lint: the tests compile these, so that they also run against an installed binary.
 add_library(time_service_shim MODULE EXCLUDE_FROM_ALL tests/system/time_service_shim.cpp)
+add_library(directory_error_shim MODULE EXCLUDE_FROM_ALL tests/system/directory_error_shim.cpp)
 include(cmake/packaging.cmake)

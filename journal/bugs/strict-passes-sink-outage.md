@@ -5,13 +5,15 @@ whereas one blank tick of one surface fails.
 
 **Cause.** Only ticks that the recorder had dropped counted as missing.
 
-**Fix.** Ticks that are missing between two runs of the sink count within a performance that a command started or that
-is selected. Elsewhere a restart is usually planned.
+**Fix.** A restart of the sink counts within a performance that a command started, even if the show clock stood still.
+Elsewhere a restart is usually planned.
 
 **Regression.** The first version failed every night after the first, as another model tester found: operators only start
-performances, so the overnight shutdown lies inside the last one. Without a `performance end`, an outage now counts only if the
-sink returned unmuted, unlike after a restart of the rig, and a later request belongs to that performance.
+performances, so the overnight shutdown lies inside the last one. Without a `performance end`, an outage now counts only if a
+later request belongs to that performance. Once the next has started, the sink must also have returned unmuted, unlike after
+a restart of the rig. The second version required that in the running performance too, and so passed a crash of the whole rig.
 
-**Cost.** In such a performance, a power loss of the whole rig or an outage after the last request still passes.
+**Cost.** Without a `performance end`, an outage after the last request passes, as does a crash of the whole rig in a past
+performance. A cue after the morning's restart fails `--strict` until the next performance starts.
 
 **Tests.** `RecordedShow.StrictFailsIfTheSinkWasDownDuringAPerformance` and `InterruptedPerformance`.

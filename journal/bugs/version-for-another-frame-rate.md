@@ -9,6 +9,7 @@
 active. Refusing the manifest everywhere was rejected: a cluster in which such a version is active would go dark after
 the upgrade.
 
-**Cost.** A voter parses such a manifest again whenever it looks for new versions, so delete it.
+**Regression.** The first version did not remember such a version, so each invalid request parsed it again. Another model
+tester measured delays of 30 to 76 ms for the next cue. Now it is read once.
 
 **Test.** `test_version_for_another_frame_rate_is_not_activated`.

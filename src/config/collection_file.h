@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "base/types.h"
 
 namespace cuelock {
 

@@ -5,7 +5,16 @@
 namespace cuelock {
 
 std::vector<StagedMedia> MediaNameLoader::load_names() {
-  auto staged = read_staged_media(config_, known_versions_);
+  std::vector<StagedMedia> staged;
+  for (const MediaVersion version : list_media_versions(config_)) {
+    if (known_versions_.contains(version)) continue;
+    const auto manifest = read_version_manifest(config_, version);
+    if (!manifest) continue;
+    known_versions_.insert(version);
+    // The clips of a version for another frame rate would run at the wrong speed.
+    if (manifest->frame_rate == config_.rig.frame_rate)
+      staged.push_back({version, manifest->list_assets()});
+  }
   bool has_changed = !staged.empty();
   if (const MediaVersion version = active_version_; version != loaded_version_) {
     if (const auto manifest = read_version_manifest(config_, version)) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <set>
 
 #include "maintenance/local_endpoint.h"
 #include "maintenance/log_transfer.h"
@@ -46,14 +47,14 @@ HostTable merge_states(const ClusterConfig& config, const std::vector<EndpointSt
 /// cluster has then lost it, as in a restore from backups.
 bool has_lost_assignment(const ClusterConfig& config, const std::vector<EndpointState>& states) {
   HostTable known;
-  VoterSet voters;
+  std::set<NodeId> voters;
   for (const EndpointState& state : states) {
     known.merge_assignments(state.assignments);
-    if (state.node && state.node->value < config.rig.voter_count) voters.set(state.node->value);
+    if (state.node && state.node->value < config.rig.voter_count) voters.insert(*state.node);
   }
   const auto revision = known.get_revision();
   known.merge_assignments(config.hosts.list_assignments());
-  return known.get_revision() != revision && 2 * voters.count() > config.rig.voter_count;
+  return known.get_revision() != revision && 2 * voters.size() > config.rig.voter_count;
 }
 
 }  // namespace

@@ -35,6 +35,7 @@ Entry* read_entry(const char* function_name, DIR* directory) {
 
 }  // namespace
 
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): those of libc are reserved.
 extern "C" dirent* readdir(DIR* directory) {
   return read_entry<dirent>("readdir", directory);
 }
@@ -42,3 +43,4 @@ extern "C" dirent* readdir(DIR* directory) {
 extern "C" dirent64* readdir64(DIR* directory) {
   return read_entry<dirent64>("readdir64", directory);
 }
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -75,6 +75,20 @@ def test_version_for_another_frame_rate_is_not_activated(cluster):
     assert "staged for frame_rate 50, not 60" in result.stderr
 
 
+def test_voter_reads_a_manifest_for_another_frame_rate_only_once(cluster):
+    other_directory = cluster.directory.with_name("other")
+    with closing(Cluster(other_directory, 1, voter_count=1, frame_rate="50")):
+        version = stage_assets(other_directory, ["intro"])
+    shutil.copytree(other_directory / "versions", cluster.directory / "versions")
+    cluster.start_nodes(["voter-0"])
+    cluster.get_status("voter-0")
+    with (cluster.directory / "versions" / version / "manifest.toml").open("r+") as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        assert request_activation(cluster, version).get("reason") == "manifest_missing"
+        assert fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK
+
+
 def test_retry_of_a_rollback_gets_its_first_answer(cluster):
     version = stage_assets(cluster.directory, ["intro"])
     start_nodes(cluster, cluster.nodes)

@@ -57,6 +57,7 @@ void check_copy_end(ShowFrame copy_frame, ShowFrame end_tick, const Rig& rig,
 }
 
 /// The ticks from `start_tick` to `end_tick`, exclusive, are missing between two runs of the sink.
+/// There are none if the show clock stood still.
 struct SinkOutage {
   ShowFrame start_tick;
   ShowFrame end_tick;
@@ -64,19 +65,19 @@ struct SinkOutage {
   bool ends_muted = false;
 };
 
-/// Reports an outage during a started or selected performance. One that nobody has ended also spans
-/// the planned restarts after the show, so there the show must have continued.
+/// Reports an outage during a performance that a command started. One that nobody has ended also
+/// spans the planned restarts until the next start, so there the show must have continued.
 void check_outage(const SinkOutage& outage, const Verifier& verifier, VerificationReport& report) {
   const auto performance = std::ranges::find_if(
       report.performances, [&](const auto& other) { return other.contains(outage.start_tick); });
   const auto& selected = report.selected_performance;
-  if (performance == report.performances.end() ||
-      (selected ? performance->number != selected->number : performance->number == 1))
+  if (performance == report.performances.end() || performance->number == 1 ||
+      (selected && performance->number != selected->number))
     return;
   bool is_during_show =
       performance->end_index && std::ranges::count(report.performances, *performance->end_index,
                                                    &RecordedPerformance::start_index) == 0;
-  if (!is_during_show && !outage.ends_muted) {
+  if (!is_during_show && !(outage.ends_muted && performance->end_index)) {
     verifier.visit_requests([&](const verify::LoggedRequest& logged) {
       is_during_show |= logged.is_timed() && performance->contains(logged.position.index) &&
                         logged.stamped.received_frame >= outage.end_tick;
@@ -84,10 +85,8 @@ void check_outage(const SinkOutage& outage, const Verifier& verifier, Verificati
   }
   if (!is_during_show) return;
   report.incomplete = report.lacks_ticks = true;
-  report.warnings.push_back(
-      fmt::format("the sink was down for {} of performance {}, from tick {}",
-                  format_quantity(outage.end_tick - outage.start_tick, "tick"), performance->number,
-                  outage.start_tick.value));
+  report.warnings.push_back(fmt::format("the sink was down before tick {} of performance {}",
+                                        outage.end_tick.value, performance->number));
 }
 
 }  // namespace
@@ -129,7 +128,7 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   const auto handle_tick = [&](const RecordedTick& recorded, bool first_of_sink_run) {
     classify_damage(recorded.tick.tick);
     if (first_of_sink_run && first_unread_tick != ShowFrame() &&
-        first_unread_tick < recorded.tick.tick)
+        first_unread_tick <= recorded.tick.tick)
       outages.push_back({first_unread_tick, recorded.tick.tick, recorded.tick.muted});
     first_unread_tick = recorded.tick.tick + 1;
     if (first_of_sink_run) verifier.begin_sink_run();

@@ -373,6 +373,20 @@ TEST_F(InterruptedPerformance, FailsIfItIsEndedAfterTheOutage) {
   EXPECT_FALSE(passes_strictly());
 }
 
+TEST_F(InterruptedPerformance, FailsIfTheLastOneContinuesAfterARestartOfTheRig) {
+  show.ticks.at(133).muted = true;
+  show.append_released_cue("later", 200, 135);
+  EXPECT_FALSE(passes_strictly());
+}
+
+TEST_F(InterruptedPerformance, FailsIfTheClockStoodStill) {
+  show.append_released_cue("later", 200, 135);
+  show.sink_runs[133] = SinkMarker::kKept;
+  write_recording();
+  EXPECT_TRUE(verify_recording(config).value().has_passed());
+  EXPECT_FALSE(verify_recording(config).value().has_passed(true));
+}
+
 TEST_F(InterruptedPerformance, PassesIfOnlyTheNextStartFollows) {
   show.append_transport("next", {.verb = TransportVerb::kStartPerformance}, 138);
   EXPECT_TRUE(passes_strictly());
