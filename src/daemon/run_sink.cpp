@@ -13,7 +13,7 @@ namespace {
 /// For one segment of the cue log.
 constexpr Duration kLogReadTimeout = 1s;
 /// A sink that no other node has served by then returns to its own log, once that is readable.
-/// That interrupts a picture from a player's projection, so it then waits until a voter needs it.
+/// That interrupts a picture from a player's projection, so it then waits until the voters need it.
 constexpr Duration kLogFetchTimeout = 2s;
 
 /// Converts `presented_at` from the sink's local time to the frame log's CLOCK_MONOTONIC.
@@ -75,7 +75,7 @@ void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& lo
     if (disk.has_read_timed_out()) {
       if (sink.is_presenting() && sink.can_supply_release()) {
         disk.replace_unread_log();
-      } else if ((!sink.is_presenting() || sink.has_unserved_voter()) &&
+      } else if ((!sink.is_presenting() || sink.has_unserved_voters()) &&
                  loop.get_context().now - start_time > kLogFetchTimeout) {
         needs_stored_log = disk.has_overdue_read_ended();
       }

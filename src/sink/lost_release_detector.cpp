@@ -17,7 +17,10 @@ void LostReleaseDetector::observe_fetch(NodeId sender, const FetchRequest& reque
   fetch_times_[sender] = context_.now;
   std::erase_if(fetch_times_,
                 [&](const auto& entry) { return context_.now - entry.second > kFetchLifetime; });
-  if (!request.recovery_forced || 2 * fetch_times_.size() <= context_.rig.voter_count) return;
+  if (2 * fetch_times_.size() <= context_.rig.voter_count) return;
+  if (context_.now - std::exchange(last_majority_time_, context_.now) > kFetchLifetime)
+    first_majority_time_ = context_.now;
+  if (!request.recovery_forced) return;
   if (context_.now - std::exchange(last_query_time_, context_.now) > kFetchLifetime)
     first_query_time_ = context_.now;
   // The sink's Fetcher may be busy asking each player of a large rig.
@@ -30,10 +33,9 @@ void LostReleaseDetector::observe_update(NodeId sender, const FeedUpdate& update
     first_query_time_ = context_.now;
 }
 
-bool LostReleaseDetector::has_recent_fetch() const {
-  return std::ranges::any_of(fetch_times_, [&](const auto& entry) {
-    return context_.now - entry.second <= kFetchLifetime;
-  });
+bool LostReleaseDetector::has_waiting_majority() const {
+  return context_.now - last_majority_time_ <= kFetchLifetime &&
+         last_majority_time_ - first_majority_time_ >= kQueryDuration;
 }
 
 bool LostReleaseDetector::is_release_lost() const {

@@ -17,12 +17,16 @@ class LostReleaseDetector {
   void observe_update(NodeId sender, const FeedUpdate& update, LogPosition release);
 
   [[nodiscard]] bool is_release_lost() const;
-  [[nodiscard]] bool has_recent_fetch() const;
+  /// True once a majority of the voters has asked in vain for some time, and still does.
+  [[nodiscard]] bool has_waiting_majority() const;
 
  private:
   NodeContext& context_;
   std::map<NodeId, LocalTime> fetch_times_;
   /// The first and the last of the consecutive queries for the release that no voter has satisfied.
+  /// The first and last fetch of the period in which a majority has been asking.
+  LocalTime first_majority_time_ = kDistantPast;
+  LocalTime last_majority_time_ = kDistantPast;
   LocalTime first_query_time_ = kDistantPast;
   LocalTime last_query_time_ = kDistantPast;
 };

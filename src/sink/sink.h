@@ -43,8 +43,8 @@ class Sink final : public Node {
   /// True if the log has the complete entries up to the release.
   [[nodiscard]] bool can_supply_release() const;
   [[nodiscard]] bool is_presenting() const { return presenting_; }
-  /// True while a voter without a leader asks for released entries that the log lacks.
-  [[nodiscard]] bool has_unserved_voter() const { return lost_release_.has_recent_fetch(); }
+  /// True while most voters lack a leader and wait for released entries that the log lacks.
+  [[nodiscard]] bool has_unserved_voters() const { return lost_release_.has_waiting_majority(); }
   /// True once the release has proved lost or stale. The host then starts a new incarnation.
   [[nodiscard]] bool needs_restart() const { return needs_restart_; }
 
