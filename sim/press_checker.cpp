@@ -33,7 +33,9 @@ void PressChecker::observe_request(const Attempt& attempt) {
 void PressChecker::observe_reply(const Attempt& attempt) {
   if (attempt.reply->log_index == LogIndex()) return;
   Press press{attempt, cluster_.get_fault_end()};
-  if (const auto first = first_send_times_.extract(attempt.request.request_id))
+  // Only a fault lets an attempt be logged without an answer.
+  if (const auto first = first_send_times_.extract(attempt.request.request_id);
+      first && first.mapped() < press.fault_end + kRecoveryTimeout)
     press.attempt.sent_at = std::min(attempt.sent_at, first.mapped());
   auto& earliest = presses_.try_emplace(attempt.reply->log_index, press).first->second;
   if (attempt.sent_at < earliest.attempt.sent_at) earliest = press;
