@@ -36,8 +36,10 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RandomSeedTest, testing::Range<std::uint64_t>(1,
 
 // Each of these showed a bug that has its page in journal/bugs.
 INSTANTIATE_TEST_SUITE_P(FormerlyFailingSeeds, RandomSeedTest,
-                         testing::Values(20005048, 20011350, 20045026, 20052404, 20064886,
-                                         20068771),
+                         testing::Values(20005048, 20011350, 20045026, 20052404, 20064886, 20068771,
+                                         20004740, 20014636, 20034363, 20042391, 20055980, 30013242,
+                                         30037847, 30045940, 30048479, 30075494, 30049821,
+                                         30084843),
                          testing::PrintToStringParamName());
 
 TEST(RandomShowTest, ShortArenaShowPasses) {
