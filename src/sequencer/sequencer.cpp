@@ -14,7 +14,9 @@ constexpr Duration kMaxLogLead = 2s;
 constexpr std::size_t kMaxUndecidedCount = 8192;
 /// The leader sends its entries and heartbeats before it stamps more.
 constexpr std::size_t kMaxBatchCount = 2000;
-constexpr std::size_t kMaxBatchBytes = std::size_t{32} * 1024;
+constexpr std::size_t kMaxBatchBytes = std::size_t{128} * 1024;
+/// Every node handles a batch in one step, which must stay well below the election timeout.
+constexpr std::size_t kMaxBatchActionCount = 2500;
 /// A batch of any size costs two syncs and up to two wake-ups per surface. The gap between batches
 /// therefore grows, from a sixth of this interval after a quiet period to all of it.
 constexpr Duration kSustainedBatchInterval = 4ms;
@@ -92,14 +94,18 @@ void Sequencer::stamp_batch() {
   const auto inputs = get_stamp_inputs();
   std::size_t count = 0;
   std::size_t byte_count = 0;
-  for (; !queued_requests_.empty() && count < kMaxBatchCount && byte_count < kMaxBatchBytes;
+  std::size_t action_count = 0;
+  const auto is_full = [&] {
+    return byte_count >= kMaxBatchBytes || action_count >= kMaxBatchActionCount;
+  };
+  for (; !queued_requests_.empty() && count < kMaxBatchCount && !is_full();
        queued_requests_.pop_front()) {
     byte_count += queued_requests_.front().payloads.size();
-    stamp_requests(queued_requests_.front(), inputs);
+    action_count += stamp_requests(queued_requests_.front(), inputs);
     count += queued_requests_.front().sizes.size();
   }
   queued_count_ -= count;
-  const auto wait = byte_count < kMaxBatchBytes ? kMaxReleaseWait : kMaxFullBatchReleaseWait;
+  const auto wait = is_full() ? kMaxFullBatchReleaseWait : kMaxReleaseWait;
   recent_batches_ = {recent_batches_.back(),
                      {store_.get_log().get_last_index(), context_.now + wait}};
   if (queued_requests_.empty()) return;
@@ -107,18 +113,21 @@ void Sequencer::stamp_batch() {
   context_.wake_at(next_batch_time_);
 }
 
-void Sequencer::stamp_requests(const ForwardedRequests& requests, const StampInputs& inputs) {
+std::size_t Sequencer::stamp_requests(const ForwardedRequests& requests,
+                                      const StampInputs& inputs) {
   // The sender has seen a change of performance that this leader has yet to decide again.
-  if (requests.scope > ledger_.get_state().get_request_scope()) return;
-  if (!store_.get_log().contains(requests.log_position)) return;
+  if (requests.scope > ledger_.get_state().get_request_scope()) return 0;
+  if (!store_.get_log().contains(requests.log_position)) return 0;
   if (reorder_buffer_.hold_if_early(requests)) {
     context_.record_event("forwarded_requests_held");
-    return;
+    return 0;
   }
+  std::size_t action_count = 0;
   std::string_view payloads = requests.payloads;
   for (const auto size : requests.sizes) {
     auto request = decode_request_bytes(payloads.substr(0, size));
     payloads.remove_prefix(size);
+    if (const auto* cue = std::get_if<Cue>(&request.command)) action_count += cue->actions.size();
     if (ledger_.find_record(hash_bytes_wide(request.request_id), requests.scope) == nullptr)
       append_request(std::move(request), requests, inputs);
   }
@@ -126,6 +135,7 @@ void Sequencer::stamp_requests(const ForwardedRequests& requests, const StampInp
     queued_count_ += successors.sizes.size();
     queued_requests_.push_back(std::move(successors));
   }
+  return action_count;
 }
 
 void Sequencer::append_request(Request request, const ForwardedRequests& source,

@@ -44,7 +44,8 @@ class Sequencer {
   LogIndex append_operation(Operation operation);
   [[nodiscard]] bool is_batch_due(LogIndex commit_index);
   void stamp_batch();
-  void stamp_requests(const ForwardedRequests& requests, const StampInputs& inputs);
+  /// Returns the number of actions in the plain cues that it has decoded.
+  std::size_t stamp_requests(const ForwardedRequests& requests, const StampInputs& inputs);
   void append_request(Request request, const ForwardedRequests& source, const StampInputs& inputs);
   void start_round();
   /// The highest index that the predecessors of a sink without a marker may have released.
