@@ -48,8 +48,9 @@ constexpr auto kReasons = std::to_array<ReasonDescription>({
      "The media version is not staged for {2}. Check that each player is running, run `cuelock "
      "media stage` on its machine, then activate with a new request_id."},
     {RefusalReason::kUnknownAsset, "unknown_asset", 409,
-     "{3} needs an asset, or a position in it, that the active media version lacks. Run `cuelock "
-     "media activate`, or correct the cue."},
+     "{3} needs an asset, or a position in it, that the active media version lacks. For Go to and "
+     "Back, an earlier cue may play it. Run `cuelock media activate`, or correct the cue that "
+     "does."},
     {RefusalReason::kMediaSwitchRefused, "media_switch_refused", 409,
      "The request followed a media activation that was then refused. Check `cuelock media status`, "
      "then send the request with a new request_id."},
