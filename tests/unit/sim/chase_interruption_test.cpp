@@ -615,6 +615,32 @@ TEST_F(KnownBugChaseTest, CueThatALoadAddsWithinTheLeadOfAClockSkipRuns) {
                           kJournalFile);
 }
 
+TEST_F(KnownBugChaseTest, StepBeyondTheArmedTriggersRunsOnceAcrossADeferredPause) {
+  // The cues of two frames fill the armed range, which ends at cue 1. Cue 4 follows cue 3 after
+  // that.
+  std::vector<std::optional<std::int64_t>> triggers(70, 30);
+  std::fill(triggers.begin() + 35, triggers.end(), 29);
+  triggers[0] = 31;
+  triggers[3].reset();
+  auto list = make_song(triggers);
+  for (auto& cue : list.cues) cue.actions.assign(32, Action(cue.actions[0]));
+  list.cues[2].continuation = Continuation::kAutoContinue;
+  list.cues[2].post_wait_frames = 4;
+  load_lists({list});
+  roll_from(25, 100ms);
+  cut_links({sink_}, voters_, 150ms);
+  for (const auto verb : {kPause, kResume})
+    cluster_->submit_request(get_leader(), make_transport(verb));
+  advance_time(2s);
+  constexpr auto kJournalFile = "journal/bugs/chain-step-past-armed-page-repeats.md";
+  const auto numbers = compute_playback().cue_numbers;
+  ASSERT_THAT(numbers, testing::Contains("4"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count(numbers, "4"), 1) << kJournalFile,
+                          kJournalFile);
+  // The checks of TearDown would report the same repetition.
+  simulation_.reset();
+}
+
 using ListEditTest = ShowScenario;
 
 TEST_F(ListEditTest, PlayheadMovesWithEachLoad) {
