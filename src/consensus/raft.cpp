@@ -186,7 +186,7 @@ void Raft::hand_over(NodeId successor) {
 
 void Raft::observe_clock_reply(const Origin& origin, const ClockReply& reply) {
   if (origin.node == context_.rig.get_sink() && reply.prober == context_.incarnation)
-    sink_round_trips_.add_round_trip(reply.probe_sent_at, origin.arrival);
+    sink_round_trips_.add_reply(reply, origin.arrival);
 }
 
 void Raft::check_readmission(LogIndex readmit_index) {

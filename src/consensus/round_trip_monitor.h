@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "base/time.h"
+#include "model/message.h"
 
 namespace cuelock {
 
@@ -10,9 +10,11 @@ namespace cuelock {
 /// against the same node, so a difference between them is the fault of the slower voter's link.
 class RoundTripMonitor {
  public:
-  void add_round_trip(LocalTime send_time, LocalTime arrival) {
+  void add_reply(const ClockReply& reply, LocalTime arrival) {
+    if (!reply.locked) return;
     last_arrival_ = arrival;
-    round_trip_ = arrival - send_time;
+    // The sink can hold a deferred probe for most of a frame.
+    round_trip_ = (arrival - reply.probe_sent_at) - (reply.sent_at - reply.received_at);
     if (round_trip_ < kMinSlowRoundTrip) {
       first_slow_arrival_.reset();
     } else if (!first_slow_arrival_) {
