@@ -117,23 +117,44 @@ def test_preflight_fails_a_node_with_an_outdated_setting(cluster, setting):
     assert [finding["subject"] for finding in check["findings"]] == ["voter-0"]
 
 
-def test_operator_forgets_a_replacement_that_most_voters_lack(cluster_directory):
+def generate_rig_with_outdated_cache(directory):
     (rig_text,) = list_blocks("Describe the rig", "toml")
-    cluster_directory.mkdir()
-    rig_path, hosts = cluster_directory / "rig.toml", cluster_directory / "hosts"
+    directory.mkdir()
+    rig_path, hosts = directory / "rig.toml", directory / "hosts"
     rig_path.write_text(rig_text.replace("192.0.2.", "127.0.2."))
     run_cuelock("rig", "generate", rig_path, hosts)
     (hosts / "operator/replacements.toml").write_text(ASSIGNMENT)
+    return hosts
 
-    def is_listening(host):
-        with socket.socket() as client:
-            return client.connect_ex((host, 7810)) == 0
+
+def is_listening(host):
+    with socket.socket() as client:
+        return client.connect_ex((host, 7810)) == 0
+
+
+def has_assignment(hosts):
+    nodes = json.loads(run_cuelock("nodes", hosts / "operator", "--json").stdout)
+    return any("spare" in node for node in nodes)
+
+
+@expect_known_bug("restored-cluster-outdates-operator-cache")
+def test_nodes_omits_a_replacement_that_most_voters_lack(cluster_directory):
+    hosts = generate_rig_with_outdated_cache(cluster_directory)
+    with (
+        start_cuelock(cluster_directory, "node", hosts / "control-1", "voter-0"),
+        start_cuelock(cluster_directory, "node", hosts / "control-2", "voter-1"),
+    ):
+        wait_until(lambda: is_listening("127.0.2.11") and is_listening("127.0.2.12"), "two voters")
+        assert_bug_absent(not has_assignment(hosts), "`nodes` lists the lost assignment")
+
+
+def test_operator_forgets_a_replacement_that_most_voters_lack(cluster_directory):
+    hosts = generate_rig_with_outdated_cache(cluster_directory)
 
     def is_assignment_kept():
         # It first asks the hosts for their assignments, and then fails without a sink.
         run_unchecked(hosts / "operator", "collect", cluster_directory / "copy")
-        nodes = json.loads(run_cuelock("nodes", hosts / "operator", "--json").stdout)
-        return any("spare" in node for node in nodes)
+        return has_assignment(hosts)
 
     with start_cuelock(cluster_directory, "node", hosts / "control-1", "voter-0"):
         wait_until(lambda: is_listening("127.0.2.11"), "voter-0")

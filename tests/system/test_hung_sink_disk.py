@@ -7,6 +7,7 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
+from harness.known_bugs import assert_bug_absent, expect_known_bug
 from harness.media import list_alarm_codes
 from harness.waiting import wait_until
 
@@ -29,6 +30,10 @@ def block_segment_reads(cluster):
         yield
 
 
+def count_starts(cluster):
+    return cluster.get_log_path("sink").read_text().count("presentation_started")
+
+
 def is_presenting_and_storing(status):
     return status["presenting"] and "cue_log_failing" not in list_alarm_codes(status)
 
@@ -38,22 +43,33 @@ def test_sink_with_its_marker_presents_while_a_read_hangs(start_controlled_clust
     path = get_segment_path(cluster)
     wait_until(path.exists, "the sink's cue log")
     cluster.end_nodes(["sink"], signal.SIGKILL)
-
-    def count_starts():
-        return cluster.get_log_path("sink").read_text().count("presentation_started")
-
-    previous_count = count_starts()
+    previous_count = count_starts(cluster)
     with block_segment_reads(cluster):
         old_inode = path.stat().st_ino
         cluster.start_nodes(["sink"])
         time.sleep(OBSERVATION_S)
-        assert count_starts() > previous_count
+        assert count_starts(cluster) > previous_count
         cluster.wait_for_status(is_presenting_and_storing, "a picture and a new cue log")
     assert path.with_suffix(".orphaned").stat().st_ino == old_inode
     cluster.wait_for_redundancy()
     restart_without_other_copies(cluster)
     cluster.start_nodes(["sink"])
     cluster.wait_for_status(is_presenting_and_storing, "a picture from the new cue log")
+
+
+@expect_known_bug("sink-start-waits-for-disk")
+def test_sink_without_its_marker_presents_while_a_read_hangs(start_controlled_cluster):
+    cluster = start_controlled_cluster()
+    wait_until(get_segment_path(cluster).exists, "the sink's cue log")
+    cluster.end_nodes(["sink"], signal.SIGKILL)
+    cluster.delete_markers(["sink"])
+    previous_count = count_starts(cluster)
+    with block_segment_reads(cluster):
+        cluster.start_nodes(["sink"])
+        time.sleep(OBSERVATION_S)
+        has_started = count_starts(cluster) > previous_count
+    cluster.wait_for_status(is_presenting_and_storing, "a picture after the read")
+    assert_bug_absent(has_started, f"the sink presented nothing in {OBSERVATION_S} s")
 
 
 def restart_without_other_copies(cluster):

@@ -142,9 +142,8 @@ def test_second_restart_is_refused_while_one_runs(cluster):
     cluster.run_command("restart", "voter-2")
 
 
-def test_stage_names_the_assets_that_the_active_version_would_lose(start_controlled_cluster):
-    cluster = start_controlled_cluster()
-    active_version = cluster.get_status("voter-0")["media_version"]
+def stage_two_updates(cluster):
+    """Returns the removed assets that the second update names. Neither has asset-0."""
     source_directory = cluster.directory.with_name("source")
     source_directory.mkdir()
     (source_directory / "assets.csv").write_text("file,frames,fps\nLogo.mov,60,60\n")
@@ -155,7 +154,20 @@ def test_stage_names_the_assets_that_the_active_version_would_lose(start_control
         return json.loads(result.stdout)["removed_assets"]
 
     assert "asset-0" in stage_logo("update")
-    removed_assets = stage_logo("correction")
+    return stage_logo("correction")
+
+
+@expect_known_bug("removed-assets-ignore-active-version")
+def test_stage_names_the_active_versions_assets_without_a_cluster(start_controlled_cluster):
+    cluster = start_controlled_cluster()
+    cluster.end_nodes(list(cluster.processes), signal.SIGTERM)
+    assert_bug_absent("asset-0" in stage_two_updates(cluster), "removed_assets lacks asset-0")
+
+
+def test_stage_names_the_assets_that_the_active_version_would_lose(start_controlled_cluster):
+    cluster = start_controlled_cluster()
+    active_version = cluster.get_status("voter-0")["media_version"]
+    removed_assets = stage_two_updates(cluster)
     assert cluster.get_status("voter-0")["media_version"] == active_version
     assert "asset-0" in removed_assets
 

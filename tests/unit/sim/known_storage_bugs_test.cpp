@@ -55,6 +55,13 @@ TEST_F(KnownBugRecoveryTest, SinkThatCannotSendKeepsPresenting) {
   expect_known_bug(blank_count_ == 0, "journal/bugs/sink-that-cannot-send.md");
 }
 
+TEST_F(KnownBugRecoveryTest, StallOfAHostWithBothPlayersBlanksAtMostTwoTicks) {
+  for (const auto player : list_players(kSurface0)) cluster_->get_host(player).pause_process(100ms);
+  advance_time(500ms);
+  ASSERT_TRUE(get_surface_status(kSurface0).on_air);
+  expect_known_bug(blank_count_ <= 2, "journal/bugs/shared-host-blanks-surfaces.md");
+}
+
 TEST_F(KnownBugRecoveryTest, RestartedPlayerNeedsOnlyTheSink) {
   ASSERT_THAT(send_request(make_cue()), is_acknowledged());
   advance_time(100ms);

@@ -43,6 +43,21 @@ TEST_F(SinkCopyTest, HungDiskOfTheSinkBlocksNoAcknowledgement) {
   }
 }
 
+using KnownBugSinkCopyTest = SinkCopyTest;
+
+TEST_F(KnownBugSinkCopyTest, AcknowledgedCueSurvivesEveryVotersDiskIfTheSinksDiskIsSlow) {
+  get_disk(sink_).delay_syncs(5s, 5s, 100ms);
+  ASSERT_THAT(send_request(make_cue()), is_acknowledged());
+  cut_power(nodes_);
+  erase_disks(voters_);
+  start_nodes(nodes_);
+  advance_time(3s);
+  ASSERT_EQ(presented_record_.show_frame, last_tick_);
+  const std::string journal_path = "journal/bugs/sink-restart-loses-last-cues.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(presented_record_.cue_sequence, 1) << journal_path,
+                          journal_path);
+}
+
 class UnreadableSinkLogTest : public SinkCopyTest {
  protected:
   /// Every voter has lost the last cue, and the sink has failed to read its log after a reboot.
