@@ -38,17 +38,17 @@ model's reading of the code, tests and journal; nothing was run or measured for 
 | Limit | Page | Expected failure | Attempt or argument |
 | --- | --- | --- | --- |
 | Two rolled-back disks, or restoring all backups, lose cues. | [Lost copies](bugs/cues-lost-with-every-copy.md) | `AcknowledgedCueSurvivesTwoRollbacks` | No fix exists: the nodes start as if the cue had never been sent. |
-| A forced recovery loses the cues of the missing voters. | The same | **None** | No fix exists: no reachable disk has them. |
-| Cues are lost if every voter loses its disk and the sink restarts. | **None** | **None** | No fix exists if the sink's disk is lost too. Otherwise the acknowledgement could wait for the sink's sync; **not attempted**. |
-| The last answers were lost with every voter's disk. Refusals, service changes and loads now survive (`ErasedVotersTest`), but the retry of an acknowledged cue that was blank can become `unconfirmed`. | [Lost answers](bugs/answers-lost-with-every-voter-disk.md) | **None** | The rest, about one round trip, was **not attempted**. |
-| A cue that a lost sink had shown could be moved or refused. That is [fixed](bugs/lost-release.md) (`UnknownReleaseTest`), but a kept cancel or panic can now undo a shown cue. | [Kept cancel](bugs/kept-cancel-undoes-shown-cue.md) | `UnreleasedCancelDoesNotUndoAShownCue` | The voters cannot tell whether it was released. Asking the players was **not attempted**. |
-| A stalled voter dropped panics, mutes and fader values. They now [act unless superseded](output-registers.md) (`StalledCommandTest`, `FaderTest`), but a voter that also cannot receive may not mute for a panic. Stale cues are never acknowledged. | [Stalled panic](bugs/stalled-panic-without-input-link.md) | `StalledPanicMutesABusyRigThroughAVoterThatCannotReceive` | Muting regardless was tried, and blacked a resumed show. Letting the sink judge the panic was **not attempted**. |
-| A request could run again in the next performance. A lagging voter's old answer is [fixed](request-id-reuse.md). | [Retries](bugs/retry-across-performances.md) | `RetryAfterALostAnswerAndTheNextStartRunsOnce` | Fixed except after a lost answer and a start, where a retry has the bytes of a deliberate reuse. |
-| A restart of the rig passes the frames of scheduled cues. | [Restart time](rig-restart-time.md), [unreported miss](bugs/shown-cue-reported-missed.md) | **None** for the miss; `MissJustAfterAPowerLossIsReportedWithoutTheSinksDisk` for its report | The skip fell from 5 minutes to the outage plus about 2 s (`RigPowerLossTest`). Nothing can be shown without power. |
+| A forced recovery loses the cues of the missing voters. | The same | `KnownBugForcedRecoveryTest` | No fix exists: no reachable disk has them. |
+| Cues are lost if every voter loses its disk and the sink restarts. | [Last cues](bugs/sink-restart-loses-last-cues.md) | `KnownBugSinkCopyTest` | Fixed while the sink's disk works. Waiting for a slow one would let it block the show. |
+| The last answers were lost with every voter's disk. They now survive, but the retry of an acknowledged cue that was blank can become `unconfirmed`. | [Lost answers](bugs/answers-lost-with-every-voter-disk.md) | `KnownBugErasedVotersTest` | The rest needs another round for every cue, and was **not built**. |
+| A cue that a lost sink had shown could be moved or refused. That is [fixed](bugs/lost-release.md), but a kept cancel or panic can undo it if every record of that frame is lost. | [Kept cancel](bugs/kept-cancel-undoes-shown-cue.md) | In `unknown_release_test.cpp` | No fix exists: the surviving state equals that after a released cancel. |
+| A stalled voter dropped panics, mutes and fader values. They now [act unless superseded](output-registers.md), but a voter that also cannot receive may not mute for a panic if the sink restarts too. | [Stalled panic](bugs/stalled-panic-without-input-link.md) | `RestartedSinkMutesForAStalledPanic` | Muting regardless was tried, and blacked a resumed show. The sink now judges the panic, unless it started later. |
+| A request could run again in the next performance. | [Retries](bugs/retry-across-performances.md) | Fixed: `RequestReuseTest` | An equal request within 10 s is refused, so a deliberate reuse must wait or differ. |
+| A restart of the rig passes the frames of scheduled cues. | [Restart time](rig-restart-time.md), [its report](bugs/shown-cue-reported-missed.md) | None: the miss is reported | The skip fell from 5 minutes to the outage plus about 2 s (`RigPowerLossTest`). Nothing can be shown without power. |
 | The clock can go back after a long run without a majority. | [Clock](bugs/clock-rewinds-after-unrecorded-time.md) | `ClockNeverGoesBackWithoutDisksAndWallClocks` | Fixed unless the wall clocks are lost too; then no fix exists. |
-| A failure of the one sink blanks every surface. | [Cannot send](bugs/sink-that-cannot-send.md), [hung read](bugs/sink-start-waits-for-disk.md) | `SinkThatCannotSendKeepsPresenting`, `test_hung_sink_disk.py` | The sink stands for the displays, so its crash breaks no promise. A link can fail after any proof of it. A fix of the hung read was **not attempted**. |
-| One surface that could not hold a cue blocked all cues. That is [fixed](failed-surfaces.md) (`FailedSurfaceTest`), but a cue cannot stop its unreadable clip. | [Unreadable clip](bugs/unreadable-clip-cannot-be-stopped.md) | `CueStopsTheClipThatMakesItsSurfaceDark` | The rest was **not attempted**. It is a refusal, and breaks no promise. |
-| An overload blanks ticks if voters and players share cores. | [Large arrays](bugs/large-arrays-cause-elections.md) | **None** | Two fixes removed the elections at 4 surfaces, but not at 48. |
-| The night's run lasted 130 minutes, and had 62 blanks of over 2 ticks. | [Whole night](whole-night.md) | **None** | **None.** All were in host stalls of unproven cause. The run was not repeated. |
-| Bursts miss their lead on a stalling host, or with 40 GB on one shared disk. | [Results](../docs/recovery-benchmarks.md#results) | **None** | **None.** The cues are deferred or not acknowledged, and split no surfaces. |
-| Verifying 40 GB on that disk raises the acknowledgement p99 by a third, with 34 defective ticks. | The same | **None** | **None.** One disk per player has not been measured. |
+| A failure of the one sink blanks every surface. | [Cannot send](bugs/sink-that-cannot-send.md), [hung read](bugs/sink-start-waits-for-disk.md) | `SinkThatCannotSendKeepsPresenting`, `test_hung_sink_disk.py` | The sink stands for the displays, so its crash breaks no promise. A link can fail after any proof of it. The hung read is fixed for a sink with its marker. |
+| One surface that could not hold a cue blocked all cues. That is [fixed](failed-surfaces.md), but a cue cannot stop a clip whose read hangs. | [Unreadable clip](bugs/unreadable-clip-cannot-be-stopped.md) | `CueStopsTheClipThatMakesItsSurfaceDark` | Fixed for damaged media. The rest is a refusal, and breaks no promise. |
+| An overload blanks ticks if voters and players share cores. | [Large arrays](bugs/large-arrays-cause-elections.md) | `test_large_arrays.py` | Three fixes made elections rare at 48 surfaces. |
+| The night's run lasted 130 minutes, and had 62 blanks of over 2 ticks. | [Shared host](bugs/shared-host-blanks-surfaces.md) | `StallOfAHostWithBothPlayersBlanksAtMostTwoTicks` | No fix exists on one host. All were in its stalls, whose cause is unproven. The run was not repeated. |
+| Bursts miss their lead on a stalling host, or with 40 GB on one shared disk. | The same | The same | The cues are deferred or not acknowledged, and split no surfaces. |
+| Verifying 40 GB on that disk raises the acknowledgement p99 by a third, with 34 defective ticks. | The same | The same | One disk per player has not been measured. |

@@ -22,7 +22,18 @@ The counts include any election at the start of the cluster.
 
 **Cost.** While a release is blocked, a request behind large cues waits 250 ms for every two batches. A panic mutes meanwhile.
 
-**Open.** With 48 surfaces on the same overloaded 8 cores, arrays of 4,000 such cues still gave 2 elections and 1,153 blank
-surface-ticks, and most cues were `too_late`. The players share those cores. No run used separate hosts.
+**At 48 surfaces.** The remaining elections were blamed on players that shared 8 cores. That guess was wrong: 32 cores had them too, and
+ticks up to 40 ms late. A profile showed voters and the sink busy for 20 to 28 ms without a pause, spread over decoding, projecting and rescheduling.
 
-**Test.** `BlockedCueTest.LargeCuesDoNotAccumulateBeforeTheirRelease`.
+| Three arrays of 4,000 cues; 48 surfaces, default priorities, a virtual machine with 32 cores | Elections | Runs with a blank or late tick |
+| --- | --- | --- |
+| Batches of 128 KiB | 3 to 6 in each of 4 runs | 3 of 4 |
+| 32 KiB | 0 in 4 runs | 0 of 4 |
+| 2,500 actions, or 128 KiB; later, with up to 0.8 s of host stalls per run | 0 in 6 runs; 1 or 2 in 4 | 0 of the 6; the 4 were not checked |
+
+32 KiB also quartered the batches of small cues, and one of two runs at 20,000 cues/s then acknowledged only 56%. So the limit counts actions.
+
+**Open.** The last row's elections may come from the load or from the stalls; they were not told apart.
+
+**Tests.** `BlockedCueTest.LargeCuesDoNotAccumulateBeforeTheirRelease` bounds the batch. `test_large_arrays.py` runs with `--full`. It checks
+every promise, and an election is its expected failure.

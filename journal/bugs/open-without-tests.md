@@ -1,14 +1,14 @@
-# Open bugs without an expected failure
+# Leads that are not confirmed
 
-Each is what remains of a bug whose main case is fixed and tested.
+Each was seen once or only read, so it has no test. Confirmed bugs are in the README's known issues.
 
-| Remainder | Why it has no test |
+| Lead | State |
 | --- | --- |
-| [Large arrays at 48 surfaces](large-arrays-cause-elections.md) | It shows only when the nodes compete for cores, and so depends on the host. |
-| [An answer that is lost with every voter's disk](answers-lost-with-every-voter-disk.md) | The interval is about one round trip. No test was written. |
-| [A large snapshot from the only source](large-snapshot-blanks-surface.md) | The simulator does not charge time for a step. No real-time test was written. |
-| [A command just after a voter is cut off](command-retry-ignores-max-delay.md) | No test was written. |
-
-Not diagnosed: at a load average of 23 to 40 on 8 cores, `test_whole_rig_restarts` failed 2 of 19 runs, and three runs of other
-tests had a `blank_without_takeover`. In the one run that was examined, a new player was blank until its media thread, which has no
-real-time priority, had run.
+| At a load average of 23 to 40 on 8 cores, five test runs had a blank tick without a takeover. | Not diagnosed. In one, a new player was blank until its media thread, which has no real-time priority, had run. 168 restarts at a load of 25 showed no priority inversion. |
+| The sink's own status has no alarm while it receives no large datagrams. | Seen once. It is not `ready`, and the voters raise an alarm. |
+| While voters wait for the sink's unreadable log, the alarm advises `cuelock recover`. | Seen once. Restarting the sink loses nothing; a forced recovery can. |
+| A voter whose manifest read hung did not exit within 5 s of SIGTERM. | Seen once. |
+| A false `cue_missed` after several restarts, and one lost fader value under overlapping faults. | Each seen once, in a tester's random record. |
+| `show export` asks no other voter while the leader's disk hangs. | Read. |
+| A cue before the day's first start of a performance may make `verify --strict` count the night as an outage. | Read. |
+| A command behind a GO that is refused without selecting a cue still runs. | Read. No cue is skipped, and the manual says so. |

@@ -14,4 +14,4 @@ machine was rejected: the initial one cannot be deleted, so every run would list
 player's host, which has no token, the line still compares only with the last staged version; the manual says so. An
 activation that would [empty a playing layer](activation-empties-playing-layer.md) is refused in any case.
 
-**Test.** `test_stage_names_the_assets_that_the_active_version_would_lose`.
+**Test.** `test_stage_names_the_assets_that_the_active_version_would_lose`. The stopped cluster is an expected failure beside it.

@@ -12,4 +12,5 @@ no host knows one of its assignments. A node's own file stays, because it is par
 **Cost.** Until one of those commands has run, the others use the outdated cache. If only unreachable hosts know a new
 assignment, it is forgotten until one answers.
 
-**Test.** `test_operator_forgets_a_replacement_that_most_voters_lack`.
+**Test.** `test_operator_forgets_a_replacement_that_most_voters_lack`. `test_nodes_omits_a_replacement_that_most_voters_lack` is the expected failure
+of the outdated cache.

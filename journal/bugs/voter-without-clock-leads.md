@@ -7,7 +7,7 @@ Fixed. Found by an independent model tester of the core, after [a partial fix](s
 **Cause.** A first clock sample had to be accurate to half a frame, and no link gave one.
 
 **Fix.** That bound matters to players. A voter that has had only slower samples for 1 s now accepts one with an error of up to 80 ms, and improves
-it later. Beyond that round trip a leader cannot keep its quorum. A handover would not have helped a rig with one voter, and was not built.
+it later. A handover alone would not have helped a rig with one voter; [a slow leader](leader-with-slow-link.md) needs one too.
 
 **Regression.** The first version also dated timecode with that clock, and a model tester saw every cue run 3 frames early. Until its first
 accurate sample, such a voter now forwards no timecode, as before.
