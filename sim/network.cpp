@@ -74,6 +74,7 @@ Network::ArrivalTimes Network::route_message(NodeId source, NodeId destination,
         link.disruption_end = std::max(link.disruption_end, timely_arrival);
       return {};
     }
+    arrival += fault.fixed_delay;
     if (fault.clogged) arrival = std::max(arrival, end + latency);
     const auto delay = random_.draw_log_uniform_duration(kMinFaultDelay, fault.max_delay);
     if (random_.draw_chance(fault.duplicate_percent)) {

@@ -23,6 +23,8 @@ struct LinkFault {
   /// This share of the messages, and every duplicate, is delayed by up to `max_delay`.
   std::int64_t delay_percent = 0;
   Duration max_delay = 1ms;
+  /// Added to every message.
+  Duration fixed_delay{};
   /// Messages queue until the fault ends.
   bool clogged = false;
   /// If set, the fault affects only the messages that match.
