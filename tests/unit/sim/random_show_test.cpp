@@ -1,5 +1,7 @@
 #include "sim/random_show.h"
 
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <sstream>
@@ -41,6 +43,26 @@ INSTANTIATE_TEST_SUITE_P(FormerlyFailingSeeds, RandomSeedTest,
                                          30037847, 30045940, 30048479, 30075494, 30049821,
                                          30084843),
                          testing::PrintToStringParamName());
+
+class KnownBugSeedTest : public testing::TestWithParam<std::pair<int, std::string>> {};
+
+TEST_P(KnownBugSeedTest, ShowPasses) {
+  const auto& [seed, violation] = GetParam();
+  const auto coverage = run_random_show(seed, nullptr);
+  if (!coverage) {
+    ASSERT_THAT(coverage.error().message, testing::HasSubstr(violation));
+  }
+  const std::string journal_path = "journal/bugs/undiagnosed-seeds.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(coverage) << journal_path, journal_path);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownBugSeedTest,
+                         testing::Values(std::pair(50004406, "muted=true, which no current"),
+                                         std::pair(50009886, "muted=true, which no current"),
+                                         std::pair(50008558, "ran 4 times"),
+                                         std::pair(50047663, "but is no duplicate"),
+                                         std::pair(50055426, "stale_reply"),
+                                         std::pair(50087201, "was due in frame")));
 
 TEST(RandomShowTest, ShortArenaShowPasses) {
   const auto coverage = run_arena_show(1, 10s, nullptr);
