@@ -190,6 +190,7 @@ Gateway::RecordMatch Gateway::match_record(Attempt& attempt) const {
     const auto kind = classify_attempt(attempt, *record);
     if (kind == kRetry) {
       attempt.matched_index = record->log_index;
+      attempt.matched_forward_id = record->forward_id;
       return {record, true};
     }
     // A later record shows that the id has been reused already.
@@ -207,8 +208,11 @@ RetryClassifier::AttemptKind Gateway::classify_attempt(const Attempt& attempt,
   using enum RetryClassifier::AttemptKind;
   // The usual case needs no other voter: the record comes from a message sent after the arrival.
   const auto sequence = static_cast<std::int64_t>(record.forward_id - context_.incarnation.value);
-  if ((sequence >= attempt.sequence && sequence <= last_sequence_) ||
-      record.log_index == attempt.matched_index || record.scope == kPermanentScope ||
+  const bool is_matched =
+      record.log_index == attempt.matched_index &&
+      (record.forward_id == attempt.matched_forward_id || record.forward_id == 0);
+  if ((sequence >= attempt.sequence && sequence <= last_sequence_) || is_matched ||
+      record.scope == kPermanentScope ||
       retries_.is_scope_confirmed(record.scope, attempt.admission_time))
     return kRetry;
   if (record.scope == ledger_.get_state().get_request_scope()) return kUnknown;

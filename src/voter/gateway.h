@@ -71,6 +71,8 @@ class Gateway {
     std::int64_t scope = 0;
     /// The record of its id at this index gives the answer.
     LogIndex matched_index;
+    /// Tells that record from another one that takes its index after a change of leader.
+    std::uint64_t matched_forward_id = 0;
     /// Later attempts may have been logged without waiting for this one.
     bool may_be_passed = false;
     /// It may be a new request, so later attempts wait for its classification.
