@@ -141,6 +141,10 @@ class DuplicateRules {
       throw Violation("{} may be a lost GO, but its refusal names no cue",
                       describe_request(logged));
 
+    // The copies of a request count before its new operations.
+    for (std::size_t index = 0; index < presses.size(); ++index) {
+      if (matches[index] != nullptr) confirm_undos(*matches[index], presses[index].get_console());
+    }
     for (std::size_t index = 0; index < presses.size(); ++index) {
       auto* original = matches[index];
       if (original == nullptr && !is_refused) {
@@ -155,7 +159,6 @@ class DuplicateRules {
             &show});
         is_last_original_panic_ = is_panic(verb);
       }
-      if (matches[index] != nullptr) confirm_undos(*original, presses[index].get_console());
       if (original != nullptr)
         original->presses.try_emplace(presses[index].get_console(), presses[index]);
     }

@@ -40,8 +40,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RandomSeedTest, testing::Range<std::uint64_t>(1,
 INSTANTIATE_TEST_SUITE_P(FormerlyFailingSeeds, RandomSeedTest,
                          testing::Values(20005048, 20011350, 20045026, 20052404, 20064886, 20068771,
                                          20004740, 20014636, 20034363, 20042391, 20055980, 30013242,
-                                         30037847, 30045940, 30048479, 30075494, 30049821,
-                                         30084843),
+                                         30037847, 30045940, 30048479, 30075494, 30049821, 30084843,
+                                         50047663, 50055426),
                          testing::PrintToStringParamName());
 
 class KnownBugSeedTest : public testing::TestWithParam<std::pair<int, std::string>> {};
@@ -60,8 +60,6 @@ INSTANTIATE_TEST_SUITE_P(Seeds, KnownBugSeedTest,
                          testing::Values(std::pair(50004406, "muted=true, which no current"),
                                          std::pair(50009886, "muted=true, which no current"),
                                          std::pair(50008558, "ran 4 times"),
-                                         std::pair(50047663, "but is no duplicate"),
-                                         std::pair(50055426, "stale_reply"),
                                          std::pair(50087201, "was due in frame")));
 
 TEST(RandomShowTest, ShortArenaShowPasses) {
