@@ -1,6 +1,7 @@
 #pragma once
 
-#include <optional>
+#include <cstdint>
+#include <utility>
 
 #include "model/message.h"
 
@@ -12,33 +13,36 @@ class RoundTripMonitor {
  public:
   void add_reply(const ClockReply& reply, LocalTime arrival) {
     if (!reply.locked) return;
-    last_arrival_ = arrival;
     // The sink can hold a deferred probe for most of a frame.
-    round_trip_ = (arrival - reply.probe_sent_at) - (reply.sent_at - reply.received_at);
-    if (round_trip_ < kMinSlowRoundTrip) {
-      first_slow_arrival_.reset();
-    } else if (!first_slow_arrival_) {
-      first_slow_arrival_ = arrival;
-    }
+    const auto round_trip = (arrival - reply.probe_sent_at) - (reply.sent_at - reply.received_at);
+    auto speed = Speed::kModerate;
+    if (round_trip >= kMinSlowRoundTrip) speed = Speed::kSlow;
+    if (round_trip <= kMaxFastRoundTrip) speed = Speed::kFast;
+    if (std::exchange(speed_, speed) != speed) first_arrival_ = arrival;
+    last_arrival_ = arrival;
   }
 
-  /// Every round trip has been slow for at least kWindow.
-  [[nodiscard]] bool is_slow() const {
-    return first_slow_arrival_ && last_arrival_ - *first_slow_arrival_ >= kWindow;
-  }
+  [[nodiscard]] bool is_slow() const { return has_steady_speed(Speed::kSlow); }
   [[nodiscard]] bool is_fast(LocalTime now) const {
-    return now - last_arrival_ < kWindow && round_trip_ <= kMaxFastRoundTrip;
+    return now - last_arrival_ < kWindow && has_steady_speed(Speed::kFast);
   }
 
  private:
+  enum class Speed : std::uint8_t { kFast, kModerate, kSlow };
+
+  [[nodiscard]] bool has_steady_speed(Speed speed) const {
+    return speed_ == speed && last_arrival_ - first_arrival_ >= kWindow;
+  }
+
   /// The gap between these two keeps leaders from alternating on a network that is slow for all.
   static constexpr Duration kMinSlowRoundTrip = 12ms;
   static constexpr Duration kMaxFastRoundTrip = 3ms;
   static constexpr Duration kWindow = 1s;
 
+  /// That of every round trip from `first_arrival_` to `last_arrival_`.
+  Speed speed_ = Speed::kModerate;
+  LocalTime first_arrival_ = kDistantPast;
   LocalTime last_arrival_ = kDistantPast;
-  Duration round_trip_{};
-  std::optional<LocalTime> first_slow_arrival_;
 };
 
 }  // namespace cuelock

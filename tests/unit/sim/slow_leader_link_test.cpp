@@ -24,5 +24,21 @@ TEST_F(SlowLeaderLinkTest, LeaderStaysIfTheSinkIsSlowForEveryVoter) {
   EXPECT_EQ(get_status(get_leader()).term, term);
 }
 
+TEST_F(SlowLeaderLinkTest, CueIsOnTimeIfOnlySomeOfTheLeadersInputIsDelayed) {
+  cluster_->get_network().add_fault(nodes_, {get_leader()},
+                                    {.delay_percent = 100, .max_delay = 100ms}, kForever);
+  advance_time(10s);
+  EXPECT_THAT(send_request(make_cue()), is_on_time());
+}
+
+TEST_F(SlowLeaderLinkTest, LeaderStaysIfEveryVoterHasTheSameJitter) {
+  const auto term = get_status(get_leader()).term;
+  cluster_->get_network().add_fault(
+      {sink_}, voters_, {.delay_percent = 100, .max_delay = 10s, .filter = is_message<ClockReply>},
+      5s);
+  advance_time(5s);
+  EXPECT_EQ(get_status(get_leader()).term, term);
+}
+
 }  // namespace
 }  // namespace cuelock::sim
