@@ -13,3 +13,5 @@ An exact fix must tell which cues of the new show those were, although a load ca
 before the source has made up the lead.
 
 **Test.** `KnownBugChaseTest.CueThatALoadAddsWithinTheLeadOfAClockSkipRuns` is an expected failure.
+
+Seed 50087201 of `KnownBugSeedTest` appears to be this bug too. There the source had located ahead and jumped back by 2.6 s, which counts as rolling through the outage.

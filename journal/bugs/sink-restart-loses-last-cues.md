@@ -15,7 +15,7 @@ sink stores a long backlog. A cue is then on the voters' disks alone, and if all
 [still lost](answers-lost-with-every-voter-disk.md), so a retry of the cue may be `unconfirmed`, although it is in effect.
 
 **Cost.** An acknowledgement waits for up to two syncs of the sink's disk, and under load the sink syncs once per release instead of once per tick.
-In three alternating runs at 48 surfaces on a stalling host, the median acknowledgement of one cue took 4.5 to 5.1 ms before and 4.6 to 6.1 ms after, and
-that of an array of 200 took 8.1 to 10.1 and 9.7 to 10.7 ms.
+In three alternating runs at 48 surfaces on a quiet host, the median acknowledgement of one cue took 2.8 to 2.9 ms before and 3.1 to 3.3 ms after, and
+that of 200 separate requests 7.2 to 7.6 and 7.8 to 8.1 ms. The later build has other fixes too.
 
 **Tests.** `SinkCopyTest`. `KnownBugSinkCopyTest` shows the limit.

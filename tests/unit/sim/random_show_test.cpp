@@ -44,23 +44,29 @@ INSTANTIATE_TEST_SUITE_P(FormerlyFailingSeeds, RandomSeedTest,
                                          50047663, 50055426),
                          testing::PrintToStringParamName());
 
-class KnownBugSeedTest : public testing::TestWithParam<std::pair<int, std::string>> {};
+/// A seed, a part of its violation, and the page of its bug.
+class KnownBugSeedTest : public testing::TestWithParam<std::tuple<int, std::string, std::string>> {
+};
 
 TEST_P(KnownBugSeedTest, ShowPasses) {
-  const auto& [seed, violation] = GetParam();
+  const auto& [seed, violation, journal_path] = GetParam();
   const auto coverage = run_random_show(seed, nullptr);
   if (!coverage) {
     ASSERT_THAT(coverage.error().message, testing::HasSubstr(violation));
   }
-  const std::string journal_path = "journal/bugs/undiagnosed-seeds.md";
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(coverage) << journal_path, journal_path);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, KnownBugSeedTest,
-                         testing::Values(std::pair(50004406, "muted=true, which no current"),
-                                         std::pair(50009886, "muted=true, which no current"),
-                                         std::pair(50008558, "ran 4 times"),
-                                         std::pair(50087201, "was due in frame")));
+INSTANTIATE_TEST_SUITE_P(
+    Seeds, KnownBugSeedTest,
+    testing::Values(std::tuple(50004406, "muted=true, which no current",
+                               "journal/bugs/replaced-sink-mutes-successor.md"),
+                    std::tuple(50009886, "muted=true, which no current",
+                               "journal/bugs/replaced-sink-mutes-successor.md"),
+                    std::tuple(50008558, "ran 4 times",
+                               "journal/bugs/failover-prefers-reader-before-jump.md"),
+                    std::tuple(50087201, "was due in frame",
+                               "journal/bugs/load-within-clock-skip-loses-cue.md")));
 
 TEST(RandomShowTest, ShortArenaShowPasses) {
   const auto coverage = run_arena_show(1, 10s, nullptr);
