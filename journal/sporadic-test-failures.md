@@ -105,4 +105,5 @@ After most of these changes, the last four passes with injected stalls had two f
 
 Independent reviews then found that most of these test changes also accepted wrong behaviour, and they were undone. What remains: the
 voter manifest, the timecode jump, the confirmed click and the duplicate's original. A tighter form of the benchmarks' check failed review too.
-The other tests can again fail on a host that stalls. Each needs a replacement that ties its exception to a measured stall.
+A repeat of trials that a stall had spoilt was rejected too, because it would also repeat a rare bug.
+The other tests can again fail on a host that stalls; `media_recovery` did so once on a virtual machine. Each needs a replacement that ties its exception to a measured stall.
