@@ -7,7 +7,7 @@
 **Cause.** The leader judged its quorum by the arrival of replies, never by their age. Only a slow disk caused a handover.
 
 **Fix.** Each voter measures the round trips of its clock probes to the sink. A leader whose round trips have all taken 12 ms for 1 s hands
-over to an up-to-date follower whose own have taken at most 3 ms for as long. A link with some fast round trips causes no handover. A second tester measured 1.1 to 1.5 s until the handover.
+over to an up-to-date follower whose own have taken at most 3 ms for as long. A link with some fast round trips causes no handover. A second tester measured 1.1 to 1.5 s until the handover of the first version.
 
 **Rejected.** Dating replies by their requests: an overloaded follower would then unseat the leader. Comparing round trips to the followers: the leader cannot
 tell its own link from theirs, so a network that is slow for all would change its leader every second.

@@ -1,7 +1,7 @@
 # After one lost message, a group's dense sequence runs twice (open)
 
 **Found by** an independent model tester of the clients. Two consoles sent 100 actions 20 ms apart, the backup 50 ms late, and the
-main console's first one was lost. 199 cues ran, in the order 1, 2, 0, 3, 1, 4, 2. Version 0.2.0 also runs 199.
+main console's first one was lost. 199 cues ran, in the order 1, 2, 0, 3, 1, 4, 2. The last release also runs 199.
 
 **Cause.** The backup's cue 0 is new and may undo 1 and 2, so [their copies run](backup-stop-undoes-go.md). Each of those may undo
 the main console's next cue in turn, until the sequence pauses for longer than the backup's delay. The final state is right.

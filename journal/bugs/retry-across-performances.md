@@ -13,7 +13,7 @@ deliberate reuse of the id. The old answer would lose a new cue and running it w
 **First attempt.** It covered only the end of a performance, to keep the immediate reuse of ids after a start.
 
 **Cost.** A client that sends an equal request with the same id on both sides of a start, within 10 s, is refused and needs a new
-id. Version 0.2.0 ran it. Eight tests did that, and now wait or change the content.
+id. The last release ran it. Eight tests did that, and now wait or change the content.
 
 **Limit.** After 10 s and a change of performance, an equal request is new.
 
