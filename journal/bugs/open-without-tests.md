@@ -1,6 +1,6 @@
 # Leads that are not confirmed
 
-Each was seen once or only read, so it has no test. Confirmed bugs are in the README's known issues.
+Each was seen rarely or only read, and has no test. Confirmed bugs are in the README's known issues.
 
 | Lead | State |
 | --- | --- |
@@ -12,3 +12,5 @@ Each was seen once or only read, so it has no test. Confirmed bugs are in the RE
 | `show export` asks no other voter while the leader's disk hangs. | Read. |
 | A cue before the day's first start of a performance may make `verify --strict` count the night as an outage. | Read. |
 | A command behind a GO that is refused without selecting a cue still runs. | Read. No cue is skipped, and the manual says so. |
+| `go_refused` stayed raised, as "unconfirmed", after a stalled voter had dropped the backup's copy of a GO that fired. | 3 of 10 trials on a loaded host, and 0 of 20 on a quiet one. |
+| Seeds 60001384, 60017422, 60052533 and 60091444 fail, of 60000001 to 60100000. | Their traces were not read. The messages are those of [a replaced sink's mute](replaced-sink-mutes-successor.md) and of [a missed timecode cue](load-within-clock-skip-loses-cue.md). |
