@@ -17,6 +17,8 @@ constexpr Duration kMaxInterruption = 1h;
 constexpr Duration kTrimHysteresis = 3ms;
 /// After a power loss, the show clock advances by the outage and by up to this much more.
 constexpr Duration kMaxEraLead = 3s;
+/// Exceeds the age that the last frame of a reader can have while it counts as rolling.
+constexpr Duration kMaxReadingAge = 500ms;
 /// In ShowCue::get_cost: what one anchor carries, and how far the anchors stay ahead.
 constexpr std::size_t kPageCost = 256;
 constexpr std::size_t kArmedCost = 2048;
@@ -121,8 +123,19 @@ struct ListChase {
     }
     const bool can_update = last && chasing && last->has_whole_chains;
     if (source.state == TimecodeState::kRolling && (!can_update || error >= min_jump))
-      return choose_start();
+      return is_reading_outdated() ? std::nullopt : std::optional(choose_start());
     return last && can_update ? choose_update(*last) : std::nullopt;
+  }
+
+  /// Whether the source's last frame is no later than the reading of the last logged start, jump or
+  /// stop. A new leader may have missed the reports from which its predecessor logged that.
+  [[nodiscard]] bool is_reading_outdated() const {
+    const auto& change = state.source_change;
+    if (!change) return false;
+    auto age = change->position.get_elapsed_time() - get_sequence_time(*change);
+    age -= round_to_days(age, change->position.rate);
+    // `origin_frame` is rounded to the nearest frame.
+    return age >= -frame_rate.get_period() / 2 && age < kMaxReadingAge;
   }
 
   /// A sequence runs past a halt of its source until the stop anchor takes effect.

@@ -46,6 +46,7 @@ void TransportState::apply_operation(const ResolvedOperation& operation, ShowFra
     } else {
       end_sequence(list, frame);
       list.reached_offset = operation.anchor->first_offset;
+      list.source_change = operation.anchor;
     }
     if (operation.anchor->type == AnchorType::kStart)
       list.start_show_index = operation.anchor->show_index;

@@ -11,6 +11,8 @@ struct ListState {
   Playhead playhead;
   /// The last anchor. Whatever else ends the timecode sequence changes its type to kStop.
   std::optional<Anchor> anchor;
+  /// The last anchor that was no kUpdate.
+  std::optional<Anchor> source_change;
   /// The last timecode sequence that ended, with `end_offset` after the last step that it ran.
   std::optional<Anchor> ended_sequence;
   /// The sequence has passed the offsets below this one, even if a trim has moved it back since.

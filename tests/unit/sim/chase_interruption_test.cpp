@@ -585,6 +585,31 @@ TEST_F(ChaseInterruptionTest, ShortBackwardJumpAfterAnEraWithoutASkipRepeatsTheC
   EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "1"));
 }
 
+TEST_F(ChaseInterruptionTest, NewLeaderIgnoresAReaderThatMissedAJump) {
+  load_list(make_song({1}));
+  const auto leader = get_leader();
+  source_.emplace(*cluster_, "ltc",
+                  std::vector<TimecodeSource::Reader>{{leader}, {list_followers().front()}});
+  roll_from(0, 1500ms);
+  drop_messages({leader}, list_followers(), is_message<TimecodeReport>, 200ms);
+  roll_from(0, 75ms);
+  kill_nodes({leader});
+  advance_time(2s);
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "1"));
+}
+
+TEST_F(ChaseInterruptionTest, NewLeaderIgnoresAReaderThatMissedAStop) {
+  load_list(make_song({15, 60}));
+  const auto leader = get_leader();
+  roll_from(0, 1520ms);
+  drop_messages({leader}, list_followers(), is_message<TimecodeReport>, 200ms);
+  source_->stand_at(source_->get_position(), true);
+  advance_time(20ms);
+  kill_nodes({leader});
+  advance_time(2s);
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1"));
+}
+
 using KnownBugChaseTest = ChaseInterruptionTest;
 
 TEST_F(KnownBugChaseTest, CueThatRanEarlyAfterALongClockSkipDoesNotRunAgain) {

@@ -63,8 +63,6 @@ INSTANTIATE_TEST_SUITE_P(
                                "journal/bugs/replaced-sink-mutes-successor.md"),
                     std::tuple(50009886, "muted=true, which no current",
                                "journal/bugs/replaced-sink-mutes-successor.md"),
-                    std::tuple(50008558, "ran 4 times",
-                               "journal/bugs/failover-prefers-reader-before-jump.md"),
                     std::tuple(50087201, "was due in frame",
                                "journal/bugs/load-within-clock-skip-loses-cue.md")));
 
