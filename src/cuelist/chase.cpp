@@ -161,6 +161,13 @@ struct ListChase {
     return -get_lead(previous) >= (has_rolled_through_outage ? kMaxEraLead : min_jump);
   }
 
+  /// Whether the sequence of `last` has a trigger or a step of a chain at or after `offset`.
+  [[nodiscard]] bool is_armed_from(const Anchor& last, std::int64_t offset) const {
+    return last.end_offset > offset ||
+           std::ranges::any_of(state.armed_steps,
+                               [&](const ArmedStep& step) { return step.offset >= offset; });
+  }
+
   /// Only a backward jump arms a cue again that the previous sequence has run.
   [[nodiscard]] Anchor choose_start() const {
     auto start = make_anchor(AnchorType::kStart, get_first_cycle_time());
@@ -168,10 +175,10 @@ struct ListChase {
     if (!previous || is_backward_jump(*previous)) return start;
 
     auto continued = make_anchor(AnchorType::kStart, get_source_time(*previous));
-    if (state.is_chasing() && previous->end_offset > continued.first_offset) {
+    if (state.is_chasing() && is_armed_from(*previous, continued.first_offset)) {
       // The sequence runs until the frame of the next anchor, which a Reschedule can defer. So this
       // update removes its steps from the new position on, and the start follows when the frame of
-      // the update, and with it `reached_offset`, is final.
+      // the update, and with it `executed_end_offset`, is final.
       return {.type = AnchorType::kUpdate,
               .position = continued.position,
               .origin_frame = previous->origin_frame,
@@ -188,7 +195,8 @@ struct ListChase {
       start = continued;
     if (state.is_paused && abs(get_lead(*previous)) < min_jump)
       start.resume_offset = start.first_offset + passed_frames;
-    start.first_offset += std::max<std::int64_t>(passed_frames, 0);
+    start.first_offset +=
+        std::max<std::int64_t>(state.executed_end_offset - continued.first_offset, 0);
     return start;
   }
 
@@ -201,8 +209,8 @@ struct ListChase {
     if (!drifted) anchor.origin_frame = last.origin_frame;
     if (source.state != TimecodeState::kRolling) anchor.era = last.era;
     if (last.show_index != anchor.show_index || last.media_version != anchor.media_version) {
-      anchor.first_offset =
-          std::min(last.end_offset, std::max(frame - anchor.origin_frame, state.reached_offset));
+      anchor.first_offset = std::min(
+          last.end_offset, std::max(frame - anchor.origin_frame, state.executed_end_offset));
       return anchor;
     }
     anchor.first_offset = last.end_offset;

@@ -1,13 +1,32 @@
 #include "cuelist/transport_state.h"
 
+#include "timeline/sequence.h"
+
 namespace cuelock {
 namespace {
 
 void update_reached_offset(ListState& list, ShowFrame frame) {
   const auto& anchor = list.anchor;
   if (!anchor || !anchor->is_rolling()) return;
-  list.reached_offset =
-      std::max(list.reached_offset, std::min(anchor->end_offset, frame - anchor->origin_frame + 1));
+  const auto next_offset = frame - anchor->origin_frame + 1;
+  list.reached_offset = std::max(list.reached_offset, std::min(anchor->end_offset, next_offset));
+  std::erase_if(list.armed_steps, [&](const ArmedStep& step) {
+    if (step.offset >= next_offset) return false;
+    list.executed_end_offset = std::max(list.executed_end_offset, step.offset + 1);
+    return true;
+  });
+}
+
+/// An update replaces the steps from its `first_offset`, except those of chains that have started.
+void replace_armed_steps(ListState& list, const Anchor& anchor, const std::vector<Step>& steps) {
+  if (anchor.type == AnchorType::kStart) list.executed_end_offset = anchor.first_offset;
+  std::erase_if(list.armed_steps, [&](const ArmedStep& step) {
+    return anchor.has_whole_chains
+               ? step.chain_offset >= std::max(anchor.first_offset, list.executed_end_offset)
+               : step.offset >= anchor.first_offset;
+  });
+  for (const auto& step : steps)
+    list.armed_steps.push_back({step.offset_frames, get_chain_offset(step)});
 }
 
 void end_sequence(ListState& list, ShowFrame frame) {
@@ -16,6 +35,7 @@ void end_sequence(ListState& list, ShowFrame frame) {
   update_reached_offset(list, frame);
   if (anchor->is_rolling()) list.ended_sequence.emplace(*anchor).end_offset = list.reached_offset;
   anchor->type = AnchorType::kStop;
+  list.armed_steps.clear();
 }
 
 }  // namespace
@@ -48,6 +68,7 @@ void TransportState::apply_operation(const ResolvedOperation& operation, ShowFra
       list.reached_offset = operation.anchor->first_offset;
       list.source_change = operation.anchor;
     }
+    replace_armed_steps(list, *operation.anchor, operation.steps);
     if (operation.anchor->type == AnchorType::kStart)
       list.start_show_index = operation.anchor->show_index;
     if (operation.anchor->restores_layers()) {

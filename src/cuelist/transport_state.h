@@ -7,16 +7,28 @@
 
 namespace cuelock {
 
+/// The offsets of a step that an anchor has carried, and of its trigger.
+struct ArmedStep {
+  std::int64_t offset = 0;
+  std::int64_t chain_offset = 0;
+};
+
 struct ListState {
   Playhead playhead;
   /// The last anchor. Whatever else ends the timecode sequence changes its type to kStop.
   std::optional<Anchor> anchor;
   /// The last anchor that was no kUpdate.
   std::optional<Anchor> source_change;
-  /// The last timecode sequence that ended, with `end_offset` after the last step that it ran.
+  /// The last timecode sequence that ended, with its `reached_offset` as `end_offset`.
   std::optional<Anchor> ended_sequence;
-  /// The sequence has passed the offsets below this one, even if a trim has moved it back since.
+  /// The sequence has passed the triggers below this one, even if a trim has moved it back since.
   std::int64_t reached_offset = 0;
+  /// The steps of the sequence that had not run at its last anchor. It may include a few that the
+  /// players have omitted.
+  std::vector<ArmedStep> armed_steps;
+  /// The offset after the last step that the sequence, running or ended, has run; at least the
+  /// `first_offset` of its start. The steps of a chain can take it beyond `reached_offset`.
+  std::int64_t executed_end_offset = 0;
   /// Anchor::show_index of the last kStart.
   LogIndex start_show_index;
   /// Whether a pause ended `ended_sequence`, and no start, locate or disarm has followed.

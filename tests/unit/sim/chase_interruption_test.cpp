@@ -610,6 +610,71 @@ TEST_F(ChaseInterruptionTest, NewLeaderIgnoresAReaderThatMissedAStop) {
   EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1"));
 }
 
+TEST_F(ChaseInterruptionTest, CueThatALoadAddsWithinTheLeadOfAClockSkipRuns) {
+  load_list(make_song({30, 150, 66}));
+  roll_from(0, 1500ms);
+  cut_power(nodes_);
+  start_nodes(nodes_);
+  advance_time(400ms);
+  ASSERT_THAT(compute_playback().cue_numbers, ElementsAre("1", "3"));
+  load_list(make_song({30, 150, 66, 75}));
+  advance_time(4s);
+  const auto playback = compute_playback();
+  EXPECT_THAT(playback.cue_numbers, ElementsAre("1", "3", "4", "2"));
+  EXPECT_EQ(playback.positions[3] - playback.positions[1], 150);
+}
+
+TEST_F(ChaseInterruptionTest, CueThatALoadAddsWithinTheLeadOfAClockSkipRunsAfterAnArm) {
+  load_list(make_song({30, 150}));
+  roll_from(0, 1500ms);
+  cut_power(nodes_);
+  start_nodes(nodes_);
+  advance_time(400ms);
+  ASSERT_THAT(send_request(make_transport(kDisarmChase)), is_acknowledged());
+  load_list(make_song({30, 150, 75}));
+  send_transport(kArmChase);
+  advance_time(4s);
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "3", "2"));
+}
+
+class DenseChaseTest : public ChaseInterruptionTest {
+ protected:
+  /// The cues of two frames fill the armed range, which ends at cue 1. Cue 4 follows cue 3 after
+  /// that.
+  void load_song_with_follow(std::int64_t post_wait_frames) {
+    std::vector<std::optional<std::int64_t>> triggers(70, 30);
+    std::fill(triggers.begin() + 35, triggers.end(), 29);
+    triggers[0] = 31;
+    triggers[3].reset();
+    auto list = make_song(triggers);
+    for (auto& cue : list.cues) cue.actions.assign(32, Action(cue.actions[0]));
+    list.cues[2].continuation = Continuation::kAutoContinue;
+    list.cues[2].post_wait_frames = post_wait_frames;
+    load_lists({list});
+  }
+};
+
+TEST_F(DenseChaseTest, StepBeyondTheArmedTriggersRunsOnceAcrossADeferredPause) {
+  load_song_with_follow(4);
+  roll_from(25, 100ms);
+  cut_links({sink_}, voters_, 150ms);
+  for (const auto verb : {kPause, kResume})
+    cluster_->submit_request(get_leader(), make_transport(verb));
+  advance_time(2s);
+  EXPECT_EQ(std::ranges::count(compute_playback().cue_numbers, "4"), 1);
+  EXPECT_EQ(get_clip_offset(3), 64);
+}
+
+TEST_F(DenseChaseTest, StepBeyondTheArmedTriggersRunsOnceAcrossAClockSkip) {
+  load_song_with_follow(60);
+  roll_from(22, 130ms);
+  cut_power(nodes_);
+  advance_time(400ms);
+  start_nodes(nodes_);
+  advance_time(3s);
+  EXPECT_EQ(std::ranges::count(compute_playback().cue_numbers, "4"), 1);
+}
+
 using KnownBugChaseTest = ChaseInterruptionTest;
 
 TEST_F(KnownBugChaseTest, CueThatRanEarlyAfterALongClockSkipDoesNotRunAgain) {
@@ -625,45 +690,20 @@ TEST_F(KnownBugChaseTest, CueThatRanEarlyAfterALongClockSkipDoesNotRunAgain) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(numbers.size(), kDenseCueCount) << kJournalFile, kJournalFile);
 }
 
-TEST_F(KnownBugChaseTest, CueThatALoadAddsWithinTheLeadOfAClockSkipRuns) {
-  load_list(make_song({30, 150}));
+TEST_F(KnownBugChaseTest, CueThatALoadAddsBeforeACueThatRanEarlyRuns) {
+  load_list(make_song({30, 150, 78}));
   roll_from(0, 1500ms);
   cut_power(nodes_);
   start_nodes(nodes_);
   advance_time(400ms);
-  load_list(make_song({30, 150, 75}));
+  ASSERT_THAT(compute_playback().cue_numbers, ElementsAre("1", "3"));
+  load_list(make_song({30, 150, 78, 75}));
   advance_time(4s);
-  const auto numbers = compute_playback().cue_numbers;
-  EXPECT_THAT(numbers, testing::IsSupersetOf({"1", "2"}));
+  auto numbers = compute_playback().cue_numbers;
+  const auto run_count = std::erase(numbers, "4");
+  EXPECT_THAT(numbers, ElementsAre("1", "3", "2"));
   constexpr auto kJournalFile = "journal/bugs/load-within-clock-skip-loses-cue.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(numbers, testing::Contains("3")) << kJournalFile,
-                          kJournalFile);
-}
-
-TEST_F(KnownBugChaseTest, StepBeyondTheArmedTriggersRunsOnceAcrossADeferredPause) {
-  // The cues of two frames fill the armed range, which ends at cue 1. Cue 4 follows cue 3 after
-  // that.
-  std::vector<std::optional<std::int64_t>> triggers(70, 30);
-  std::fill(triggers.begin() + 35, triggers.end(), 29);
-  triggers[0] = 31;
-  triggers[3].reset();
-  auto list = make_song(triggers);
-  for (auto& cue : list.cues) cue.actions.assign(32, Action(cue.actions[0]));
-  list.cues[2].continuation = Continuation::kAutoContinue;
-  list.cues[2].post_wait_frames = 4;
-  load_lists({list});
-  roll_from(25, 100ms);
-  cut_links({sink_}, voters_, 150ms);
-  for (const auto verb : {kPause, kResume})
-    cluster_->submit_request(get_leader(), make_transport(verb));
-  advance_time(2s);
-  constexpr auto kJournalFile = "journal/bugs/chain-step-past-armed-page-repeats.md";
-  const auto numbers = compute_playback().cue_numbers;
-  ASSERT_THAT(numbers, testing::Contains("4"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count(numbers, "4"), 1) << kJournalFile,
-                          kJournalFile);
-  // The checks of TearDown would report the same repetition.
-  simulation_.reset();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_count, 1) << kJournalFile, kJournalFile);
 }
 
 using ListEditTest = ShowScenario;
