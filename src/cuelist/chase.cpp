@@ -151,11 +151,21 @@ struct ListChase {
            overrun_frames <= frame_rate.count_frames(kMaxStopDistance) + inputs.rig.lead_frames;
   }
 
+  /// Whether the source has stood at a position that the ended sequence `previous` did not reach.
+  [[nodiscard]] bool is_located_beyond(const Anchor& previous) const {
+    const auto& locate = state.anchor;
+    if (!locate || locate->type != AnchorType::kLocate) return false;
+    const auto distance =
+        get_label_time(locate->position, list.timecode_rate) -
+        frame_rate.get_frame_start(ShowFrame(previous.end_offset)).time_since_epoch();
+    return distance >= round_to_days(distance, list.timecode_rate);
+  }
+
   [[nodiscard]] bool is_backward_jump(const Anchor& previous) const {
     if (continues_from_halt(previous)) return false;
     // Until the source is read in a new era, a skip of the show clock looks like a backward jump.
     const bool has_rolled_through_outage =
-        previous.era != era &&
+        previous.era != era && !is_located_beyond(previous) &&
         (state.is_chasing() ||
          previous.end_offset > frame_rate.get_frame_at(era) - previous.origin_frame);
     return -get_lead(previous) >= (has_rolled_through_outage ? kMaxEraLead : min_jump);

@@ -637,6 +637,20 @@ TEST_F(ChaseInterruptionTest, CueThatALoadAddsWithinTheLeadOfAClockSkipRunsAfter
   EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "3", "2"));
 }
 
+TEST_F(ChaseInterruptionTest, BackwardJumpFromALocateBeyondAClockSkipRepeatsTheCue) {
+  load_list(make_song({75}));
+  roll_from(0, 1500ms);
+  cut_power(nodes_);
+  source_->cut_signal();
+  start_nodes(nodes_);
+  advance_time(400ms);
+  source_->stand_at(make_song_position(300), true);
+  advance_time(200ms);
+  ASSERT_THAT(compute_playback().cue_numbers, ElementsAre("1"));
+  roll_from(60, 1s);
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "1"));
+}
+
 class DenseChaseTest : public ChaseInterruptionTest {
  protected:
   /// The cues of two frames fill the armed range, which ends at cue 1. Cue 4 follows cue 3 after

@@ -62,9 +62,7 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(std::tuple(50004406, "muted=true, which no current",
                                "journal/bugs/replaced-sink-mutes-successor.md"),
                     std::tuple(50009886, "muted=true, which no current",
-                               "journal/bugs/replaced-sink-mutes-successor.md"),
-                    std::tuple(50087201, "was due in frame",
-                               "journal/bugs/load-within-clock-skip-loses-cue.md")));
+                               "journal/bugs/replaced-sink-mutes-successor.md")));
 
 TEST(RandomShowTest, ShortArenaShowPasses) {
   const auto coverage = run_arena_show(1, 10s, nullptr);
