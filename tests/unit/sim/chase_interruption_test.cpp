@@ -720,6 +720,19 @@ TEST_F(KnownBugChaseTest, CueThatALoadAddsBeforeACueThatRanEarlyRuns) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_count, 1) << kJournalFile, kJournalFile);
 }
 
+TEST_F(KnownBugChaseTest, ShortBackwardJumpDuringAPowerLossRepeatsTheCue) {
+  load_list(make_song({42}));
+  roll_from(0, 1500ms);
+  cut_power(nodes_);
+  source_->roll_from(make_song_position(24));
+  start_nodes(nodes_);
+  advance_time(4s);
+  const auto numbers = compute_playback().cue_numbers;
+  ASSERT_THAT(numbers, testing::Contains("1"));
+  constexpr auto kJournalFile = "journal/bugs/backward-jump-hidden-by-clock-skip.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(numbers.size(), 2) << kJournalFile, kJournalFile);
+}
+
 using ListEditTest = ShowScenario;
 
 TEST_F(ListEditTest, PlayheadMovesWithEachLoad) {
