@@ -40,9 +40,21 @@ struct TestPlayer {
     wait_until([&] { return cache.get_status().phase == phase; });
     return cache.get_status();
   }
+  /// Polls every second, as a player's tick does: a stall can make a fetch time out, and only a
+  /// later poll retries it. The frame counts only after a callback.
   std::string_view wait_for_frame(MediaPosition position) {
-    wait_until([&] { return cache.request_frame(position).has_value(); });
-    return cache.request_frame(position).value_or("");
+    auto frame = cache.request_frame(position);
+    for (int timeout_count = 0; !frame && timeout_count < 60;) {
+      if (wait_until_readable(changed.get_descriptor(), 1s)) {
+        changed.consume_notifications();
+        frame = cache.request_frame(position);
+      } else {
+        cache.begin_poll(LocalTime(++timeout_count * 1s));
+        cache.request_frame(position);
+      }
+    }
+    EXPECT_TRUE(frame) << "frame " << position.frame << " was not loaded";
+    return frame.value_or("");
   }
 
   Notifier changed;
