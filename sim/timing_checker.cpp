@@ -20,6 +20,20 @@ bool exceeds_restore_limit(const Request& request) {
                        }) >= 4;
 }
 
+/// Whether another transport command was unanswered when `attempt` was sent, or at most one frame
+/// earlier, and may have been refused for a reason of its own.
+bool overlaps_refused_command(const Cluster& cluster, const Attempt& attempt) {
+  const auto margin = cluster.get_rig().frame_rate.get_period() + kTransitAllowance;
+  return std::ranges::any_of(cluster.get_attempts(), [&](const Attempt& other) {
+    if (other.id == attempt.id || !std::holds_alternative<TransportCommand>(other.request.command))
+      return false;
+    if (!other.reply) return other.sent_at + kReplyTimeout >= attempt.sent_at;
+    return other.reply->status != ReplyStatus::kAcknowledged &&
+           other.reply->reason != RefusalReason::kEarlierGoRefused &&
+           other.replied_at + margin >= attempt.sent_at;
+  });
+}
+
 LogPosition read_marked_release(Cluster& cluster) {
   auto& disk = cluster.get_host(cluster.get_rig().get_sink()).get_disk();
   const auto marker = disk.read_marker().value_or(Marker());
@@ -257,10 +271,10 @@ void TimingChecker::check_cue_deadline(const Attempt& attempt) const {
   const auto& reply = *attempt.reply;
   using enum RefusalReason;
   // These refusals are checked against the final log.
-  if (std::ranges::count(
-          std::array{kUnknownAsset, kUnknownCue, kEndOfList, kDuplicateGo, kEarlierGoRefused},
-          reply.reason) > 0)
+  if (std::ranges::count(std::array{kUnknownAsset, kUnknownCue, kEndOfList, kDuplicateGo},
+                         reply.reason) > 0)
     return;
+  if (reply.reason == kEarlierGoRefused && overlaps_refused_command(cluster_, attempt)) return;
   if (reply.reason == kScheduleFull && exceeds_restore_limit(attempt.request)) return;
   const auto due_frame =
       std::max(reply.requested_frame,

@@ -17,5 +17,6 @@ existing bounded batches. A sink still gets any snapshot, because the stage is d
 **Regression.** The first version never sent a large snapshot, so a standby whose partner was the only source stayed off air; a model tester found
 that. A partner that lacks the entries now sends it once the standby has asked in vain for 100 ms. That can blank ticks as before.
 
-**Test.** `LargeSnapshotTest` replaces an expected failure with 5,000 one-action cues, whose snapshot is below the limit and is still sent.
+**Test.** `LargeSnapshotTest` has a snapshot above the limit. One below it is still sent in one step, which is not proven harmless:
+`KnownBugRecoveryTest.PartnerSendsASnapshotInBoundedSteps` shows that with 5,000 one-action cues.
 Simulated code takes no time, so it checks the size of the messages. `KnownBugLargeSnapshotTest` does the same with the partner as the only source.

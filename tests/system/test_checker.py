@@ -30,6 +30,7 @@ MEDIA_VERSIONS = {
 UNKNOWN_ASSET = {"status": "refused", "reason": "unknown_asset", "final": True}
 NO_QUORUM = {"status": "refused", "reason": "no_quorum", "final": False}
 CANCELLED = {"reason": "cancelled_by_panic", "final": True, "log_index": 6, "received_frame": 10}
+AMBIGUOUS_RETRY = {"status": "refused", "reason": "ambiguous_retry", "final": True}
 TOO_LATE = {"status": "refused", "reason": "too_late", "final": True}
 ACKNOWLEDGEMENT = {
     "status": "acknowledged",
@@ -163,6 +164,8 @@ SAFETY_CORRUPTIONS = [
     ("final_replies_differ", lambda record: record.attempts[1].reply.update(received_frame=9)),
     ("outcome_unknown", lambda record: add_attempt(record, "open", {"status": "unconfirmed"})),
     ("undocumented_refusal", lambda record: record.attempts[2].reply.update(final=True)),
+    ("undocumented_refusal", lambda record: record.attempts[2].reply.update(reason="superseded")),
+    ("undocumented_refusal", lambda record: add_attempt(record, "first", AMBIGUOUS_RETRY)),
     ("unjustified_panic_refusal", lambda record: record.attempts[2].reply.update(CANCELLED)),
     ("wrong_requested_frame", lambda record: edit_acknowledgements(record, requested_frame=12)),
     (

@@ -217,6 +217,16 @@ def test_answer_is_not_repeated_in_the_next_performance(record, sent_frame, is_s
     assert ("cue_lost" in list_failed_checks(record)) == is_stale
 
 
+def test_retry_is_no_double_press_of_its_own_request(record):
+    add_command(record, 12, {"verb": "end_performance"})
+    add_command(record, 13, GO, reason="duplicate_go")
+    assert "duplicate_without_original" not in list_failed_checks(record)
+    # The GO of the backup console could be the original too.
+    record.attempts.pop(1)
+    record.attempts[-1].request["request_id"] = "10"
+    assert "duplicate_without_original" in list_failed_checks(record)
+
+
 def test_unanswered_request_does_not_run_again_in_the_next_performance(record):
     add_command(record, 25, {"verb": "end_performance"})
     (first,) = record.group_attempts()["20"]

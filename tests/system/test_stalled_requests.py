@@ -73,6 +73,24 @@ def test_stalled_panic_and_mute_act_unless_superseded(
     assert request_ids == ["superseded-False"]
 
 
+@pytest.mark.parametrize("pipeline_type", PIPELINE_TYPES)
+@pytest.mark.parametrize("voter_index", [0, 1], ids=["leader", "follower"])
+def test_new_request_does_not_renew_a_mute(start_controlled_cluster, voter_index, pipeline_type):
+    cluster = start_controlled_cluster(voter_count=3)
+    voter = cluster.list_voters_leader_first()[voter_index]
+    with closing(pipeline_type(cluster, voter)) as pipeline:
+        with pause_voter(cluster, voter):
+            pipeline.send_request("/v1/mute", {})
+            time.sleep(STALL_DURATION_S / 2)
+            assert cluster.send_http_request("sink", "POST", "/v1/restore")[0] == 200
+            time.sleep(STALL_DURATION_S / 2)
+            pipeline.send_request("/v1/cues", CUE | {"request_id": "new"})
+        pipeline.receive_replies()
+    cluster.wait_for_frame(cluster.get_status()["show_frame"] + 30)
+    # The new request may hide the arrival time of the mute, but must not replace it.
+    assert cluster.get_status()["mute_reason"] in (None, "order_unknown")
+
+
 def test_websocket_request_expires_in_a_short_stall(start_controlled_cluster):
     cluster = start_controlled_cluster(voter_count=3)
     follower = cluster.list_voters_leader_first()[-1]

@@ -168,6 +168,36 @@ def check_replies(record, _ticks):
                     yield Violation("undocumented_refusal", str(attempt))
 
 
+def has_operation(request_or_line, verb):
+    return any(item.get("verb") == verb for item in request_or_line.get("operations", []))
+
+
+def check_refusal_causes(record, _ticks):
+    """`superseded` needs a panic, and `ambiguous_retry` an earlier attempt and a start."""
+    attempts = record.attempts + record.unanswered_attempts
+    panics = [attempt for attempt in attempts if has_operation(attempt.request, "panic")]
+    requests = record.cues + [attempt.request for attempt in attempts]
+    has_start = any(has_operation(request, "start_performance") for request in requests)
+    groups = record.group_attempts()
+    for attempt in record.attempts:
+        reason = attempt.reply["reason"] if attempt.status == "refused" else None
+        if reason == "superseded":
+            # A later command on any node supersedes a panic, and only a panic any other request.
+            is_justified = any(
+                panic.voter == attempt.voter and panic.sent_at_ns < attempt.replied_at_ns
+                for panic in panics
+            )
+        elif reason == "ambiguous_retry":
+            is_justified = has_start and any(
+                other is not attempt and other.sent_at_ns < attempt.replied_at_ns
+                for other in groups[attempt.request_id]
+            )
+        else:
+            continue
+        if not is_justified:
+            yield Violation("undocumented_refusal", f"no documented cause: {attempt}")
+
+
 def check_reported_frames(record, ticks):
     tick_starts = [tick.start_ns for tick in ticks]
     for attempts in record.group_attempts().values():
@@ -257,6 +287,7 @@ CUE_CHECKS = (
     check_majority,
     check_exported_cues,
     check_replies,
+    check_refusal_causes,
     check_panic_refusals,
     check_stale_replies,
     check_repeated_retries,

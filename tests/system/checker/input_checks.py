@@ -62,6 +62,8 @@ def is_double_press(record, first, second):
     """Whether the same console's `first` fired an unnumbered GO on that list just before."""
     if not first.is_released or first.request.get("console") != second.request["console"]:
         return False
+    if first.request_id == second.request_id:
+        return False
     if any(operation["verb"] == "panic" for operation in second.request["operations"]):
         return False
     if first.reply["log_index"] >= second.reply["log_index"]:

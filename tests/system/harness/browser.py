@@ -61,14 +61,26 @@ class Browser:
     def click_button(self, selector):
         """Clicks once. A status can disable the button between the wait and the click."""
         script = """window.isClicked = false;
-            arguments[0].addEventListener("click", () => (isClicked = true), { once: true })"""
+            const [button] = arguments;
+            button.addEventListener("click", () => (isClicked = true), { once: true });
+            const getBounds = () => JSON.stringify(button.getBoundingClientRect());
+            const bounds = getBounds();
+            let wasDisabled = button.hasAttribute("disabled");
+            const observer = new MutationObserver(() => (wasDisabled = true));
+            observer.observe(button, { attributeFilter: ["disabled"] });
+            window.mayMissClick = () =>
+              wasDisabled || (button.isConnected && getBounds() !== bounds);"""
 
         def try_click():
             self.wait_until_enabled(selector)
             button = self.find_element(selector)
             self.driver.execute_script(script, button)
             button.click()
-            return self.driver.execute_script("return window.isClicked !== false")
+            if self.driver.execute_script("return window.isClicked !== false"):
+                return True
+            may_miss_click = self.driver.execute_script("return mayMissClick()")
+            assert may_miss_click, f"{selector} lost a click without being disabled or moved"
+            return False
 
         wait_until(try_click, f"a click on {selector}")
 

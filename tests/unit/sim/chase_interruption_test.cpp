@@ -385,6 +385,15 @@ TEST_F(ChaseInterruptionTest, ChainOfARemovedListKeepsACueThatAnotherListHasLate
   EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "2"));
 }
 
+TEST_F(ChaseInterruptionTest, PendingFollowThatALoadGivesALaterTriggerRunsInItsChainAndThere) {
+  load_list(make_triggered_chain(120));
+  roll_from(0, 2s);
+  load_list(make_song({30, 95}));
+  advance_time(2s);
+  EXPECT_THAT(compute_playback().cue_frames,
+              ElementsAre(origin_ + 60, origin_ + 180, origin_ + 190));
+}
+
 TEST_F(ChaseInterruptionTest, LoadThatGivesTheNumberOfAPendingFollowToAnotherCueKeepsBoth) {
   load_list(make_triggered_chain(120));
   roll_from(0, 2s);

@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "sim/scenario.h"
+#include "wire/message_codec.h"
 
 namespace cuelock::sim {
 namespace {
@@ -74,6 +75,27 @@ TEST_F(KnownBugRecoveryTest, RestartedPlayerNeedsOnlyTheSink) {
   expect_known_bug(is_on_air(), "journal/bugs/player-without-a-log-source.md");
   start_nodes({voters_[0]});
   advance_until(is_on_air, kCatchUpTimeout);
+}
+
+// Simulated code takes no time, so the size of the message stands for the duration of the step.
+TEST_F(KnownBugRecoveryTest, PartnerSendsASnapshotInBoundedSteps) {
+  for (int count = 0; count < 5000; ++count) {
+    cluster_->submit_request(get_leader(), make_scheduled_cue(100'000 + count));
+    advance_time(200us);
+  }
+  std::size_t message_bytes = 0;
+  simulation_->get_triggers().run_after_message(
+      [&](const Message& message) {
+        if (is_message<Snapshot>(message)) message_bytes = encode_message(message).size();
+        return message_bytes > 0;
+      },
+      [](NodeId /*sender*/) {});
+  const auto standby = get_surface_status(kSurface0).standby.value();
+  kill_nodes({standby});
+  start_nodes({standby});
+  advance_until([&] { return message_bytes > 0; }, kCatchUpTimeout);
+  expect_known_bug(message_bytes <= kMaxBatchDatagramCount * kDatagramPayloadBudget,
+                   "journal/bugs/large-snapshot-blanks-surface.md");
 }
 
 }  // namespace
