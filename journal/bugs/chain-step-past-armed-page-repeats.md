@@ -1,14 +1,18 @@
-# Open: A step of a triggered chain can run twice if the chase is interrupted as it starts
+# A step of a triggered chain ran twice if the chase was interrupted as it started
 
 **Found by** the simulator (seeds 40023484 and 41014948), in lists of over 600 cues.
 
-**Symptom.** A fault defers a pause or a disarm that closely follows a start of the timecode. A cue runs before it, and again after the next start.
+**Symptom.** A fault deferred a pause or a disarm that closely followed a start of the timecode. A cue ran before it, and again after the next start.
+A scenario showed the same after a power loss.
 
-**Cause.** `update_reached_offset` limits the offset that a sequence has reached to the end of its anchor's triggers. A chain's later
-steps can lie beyond that end. If the sequence passes it before the next anchor, such a step runs but does not count as passed, and
-the next start carries it again.
+**Cause.** The next start continued at the offset that the sequence had reached, which was limited to the end of its anchor's triggers. A chain's
+later steps can lie beyond that end. Such a step ran but did not count as passed.
 
-**Why it is open.** No fix was built. Without the limit, the triggers beyond that end would count as passed and never run. An exact fix
-needs two offsets in a start, one for triggers and one for the steps of earlier chains.
+**Fix.** The voters track the offsets of the armed steps, and a start continues after the last one that ran. A sequence that still has a step
+beyond the new position loses it first, as it already did for triggers.
 
-**Test.** `KnownBugChaseTest.StepBeyondTheArmedTriggersRunsOnceAcrossADeferredPause` is an expected failure.
+**Cost.** A trigger that was not yet armed and precedes that step does not fire. The start restores its state, as for a cue that falls in a pause.
+Firing it late would put its clips over those of the later step. Each voter keeps 16 bytes per armed step, in two copies. No format changed.
+
+**Tests.** `DenseChaseTest.StepBeyondTheArmedTriggersRunsOnceAcrossADeferredPause` and `StepBeyondTheArmedTriggersRunsOnceAcrossAClockSkip`, both seen to
+fail without the fix.

@@ -1,17 +1,24 @@
-# Open: A cue that a load adds just after a power loss can miss its timecode
+# Open in part: a cue that a load adds just after a power loss can miss its timecode
 
-**Found by** the simulator (seeds 40018154 and 41018287).
+**Found by** the simulator (seeds 40018154, 41018287 and 60091444).
 
 **Symptom.** Timecode rolls through a power loss of the whole rig, and a show is loaded 0.2 s after the restart. A cue of the new show whose
-trigger is about 1 s ahead never runs. Its state appears at the next start or jump of the timecode.
+trigger was about 1 s ahead never ran. Its state appeared at the next start or jump of the timecode.
 
-**Cause.** The [skip of the show clock](timecode-cue-repeats-after-long-clock-skip.md) has taken the sequence up to 3 s past the source.
-The update or start after a load begins at that offset, so the new cue counts as before the position.
+**Cause.** The [skip of the show clock](timecode-cue-repeats-after-long-clock-skip.md) had taken the sequence up to 3 s past the source.
+The update or start after a load began at that offset, so the new cue counted as before the position.
 
-**Why it is open.** An earlier version began at the source's position, and [repeated the cues that had run early](timecode-cue-rearmed-after-running-early.md).
-An exact fix must tell which cues of the new show those were, although a load can renumber them. It was not built. The load must arrive
-before the source has made up the lead.
+**Fix.** They now begin after the last step that really ran, or at the source's position if that is later. The three seeds pass.
 
-**Test.** `KnownBugChaseTest.CueThatALoadAddsWithinTheLeadOfAClockSkipRuns` is an expected failure.
+**Tests.** `ChaseInterruptionTest.CueThatALoadAddsWithinTheLeadOfAClockSkipRuns` and `...RunsAfterAnArm`, both seen to fail without the fix.
 
-Seed 50087201 of `KnownBugSeedTest` appears to be this bug too. There the source had located ahead and jumped back by 2.6 s, which counts as rolling through the outage.
+**Open.** The added cue still does not run if another cue of its list, with a later trigger, has already run early in the skip. A disarm and an arm give its state.
+`KnownBugChaseTest.CueThatALoadAddsBeforeACueThatRanEarlyRuns` is an expected failure.
+
+If the two cues play on one layer, no fix can run each once and end with the later clip. For cues on different layers, an anchor would have to
+carry steps before its first offset, which changes the log format, playback and the verifier. That was not built. Two attempts were:
+
+| Attempt | How it failed |
+| --- | --- |
+| Begin at the source's position | It [repeated the cues that had run early](timecode-cue-rearmed-after-running-early.md). |
+| Let such a load restart the chase, which restores the added cue's state | In two scenarios the clip appeared, but the load changed a running chain, and brought back the clips that a Stop had removed. |

@@ -1,0 +1,13 @@
+# A backward jump from a locate counted as the skip of the show clock
+
+**Found by** the simulator (seed 50087201), and diagnosed from its trace by an independent model reviewer.
+
+**Symptom.** After a power loss the source located ahead, and then rolled from 2.6 s behind the skipped sequence. A cue that it passed did not run.
+
+**Cause.** Until the source had been read rolling in the new era, a lead of under 3 s counted as the
+[skip of the clock](timecode-cue-repeats-after-long-clock-skip.md).
+
+**Fix.** If the source has stood at or beyond the end of that sequence, rolling from before it is a backward jump. A locate to an earlier position proves
+nothing, because after a skip a plain stop looks like one.
+
+**Test.** `ChaseInterruptionTest.BackwardJumpFromALocateBeyondAClockSkipRepeatsTheCue`, seen to fail without the fix.
