@@ -1,6 +1,7 @@
 #include "model/output_registers.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "base/hash.h"
 
@@ -22,18 +23,34 @@ RegisterWrite select_write(RegisterWrite first, RegisterWrite second) {
   return winner;
 }
 
+/// Merges `write` into the `current` writes of its register. See OutputRegisters::Table.
+std::vector<RegisterWrite> select_writes(std::span<const RegisterWrite> current,
+                                         const RegisterWrite& write) {
+  std::optional<RegisterWrite> restart;
+  std::optional<RegisterWrite> command;
+  const auto add_write = [&](const RegisterWrite& added) {
+    auto& greatest = added.is_restart() ? restart : command;
+    greatest = greatest ? select_write(*greatest, added) : added;
+  };
+  std::ranges::for_each(current, add_write);
+  add_write(write);
+  if (!restart) return {command.value()};
+  if (!command) return {*restart};
+  const auto winner = select_write(*restart, *command);
+  return winner.is_restart() ? std::vector{winner, *command} : std::vector{winner};
+}
+
 }  // namespace
 
 std::vector<RegisterWrite> OutputRegisters::merge_writes(std::span<const RegisterWrite> writes) {
   auto merged = list_writes();
   std::vector<RegisterWrite> changes;
   for (const auto& write : writes) {
-    const auto current = std::ranges::lower_bound(merged, write.target, {}, &RegisterWrite::target);
-    if (current == merged.end() || current->target != write.target) {
-      changes.push_back(*merged.insert(current, write));
-    } else if (const auto selected = select_write(*current, write); selected != *current) {
-      changes.push_back(*current = selected);
-    }
+    const auto current = std::ranges::equal_range(merged, write.target, {}, &RegisterWrite::target);
+    const auto selected = select_writes(current, write);
+    if (std::ranges::equal(selected, current)) continue;
+    merged.insert(merged.erase(current.begin(), current.end()), selected.begin(), selected.end());
+    changes.insert(changes.end(), selected.begin(), selected.end());
   }
   if (changes.empty()) return changes;
   digest = 0;

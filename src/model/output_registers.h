@@ -40,12 +40,14 @@ struct RegisterWrite {
   Duration uncertainty{};
 
   [[nodiscard]] bool is_set() const { return value != MuteState::kOff; }
+  [[nodiscard]] bool is_restart() const { return value == MuteState::kAfterRestart; }
   auto operator<=>(const RegisterWrite&) const = default;
 };
 
 /// The greatest known write of each register. Copies and comparisons take constant time.
 struct OutputRegisters {
-  /// In ascending order of target. Null if there is none.
+  /// In ascending order of target. Null if there is none. The mute of a restart is followed by the
+  /// greatest other write of its register, which applies again if a new host continues its era.
   struct Table {
     std::vector<RegisterWrite> writes;
   };

@@ -6,6 +6,11 @@ namespace {
 /// A failing disk must not block the commands that a voter has queued behind this one.
 constexpr Duration kSyncTimeout = 100ms;
 
+/// Whether `write` is the mute with which an era begins, and no sink of another era has kept it.
+bool is_era_start(const RegisterWrite& write) {
+  return write.is_restart() && write.version.time == ShowTime::min();
+}
+
 }  // namespace
 
 RefusalReason OutputControl::submit_command(SinkVerb verb, NodeId player, Arrival arrival) {
@@ -50,6 +55,11 @@ void OutputControl::receive_update(NodeId voter, const RegisterUpdate& update) {
 void OutputControl::merge_writes(std::span<const RegisterWrite> writes) {
   const auto previous_mute = store_.get_mute();
   auto changes = store_.merge_writes(writes);
+  if (auto mute = store_.get_registers().get_write(context_.id); is_mute_of_lost_era(mute)) {
+    // The outputs of this era are black from now on, so a new host must keep the mute.
+    mute.version = mute.version.add_duration(1ns);
+    std::ranges::copy(store_.merge_writes({&mute, 1}), std::back_inserter(changes));
+  }
   if (changes.empty()) return;
   if (store_.get_mute() != previous_mute)
     context_.record_event(store_.get_mute() == MuteState::kOff ? "restored" : "muted");
@@ -57,6 +67,12 @@ void OutputControl::merge_writes(std::span<const RegisterWrite> writes) {
   sync_deadline_ = context_.now + kSyncTimeout;
   context_.multicast_message(context_.rig.list_nodes(Role::kVoter),
                              RegisterUpdate{std::move(changes)});
+}
+
+bool OutputControl::is_mute_of_lost_era(const RegisterWrite& mute) const {
+  const auto& bound = clock_.get_bound();
+  return clock_.is_running() && is_era_start(mute) &&
+         mute.version.sink_generation == bound.sink_generation && mute.version.era > bound.era;
 }
 
 void OutputControl::observe_clock_start() {
@@ -71,9 +87,13 @@ void OutputControl::observe_clock_start() {
   const auto version =
       RegisterVersion{bound.sink_generation, bound.era}.add_duration(is_restored ? 1ns : 0ns);
   // The registers can outlive a later era that no clock has kept. The commands since then have
-  // versions of that era, and a new host must not undo them by repeating the write.
+  // versions of that era, and a new host must not undo them by repeating the write. It does end the
+  // mere mute of such an era, which its predecessor may have started after the replacement.
   const bool is_new_era = get_current_version().time == bound.era;
-  if (is_new_era || store_.get_registers().get_write(context_.id).version.era <= bound.era)
+  const auto is_later_command = [&](const RegisterWrite& write) {
+    return write.target == context_.id && write.version.era > bound.era && !is_era_start(write);
+  };
+  if (is_new_era || std::ranges::none_of(store_.get_registers().list_writes(), is_later_command))
     merge_writes(std::array{RegisterWrite{context_.id, version, value, context_.id}});
   for (const auto& [verb, player, arrival] : std::exchange(undated_commands_, {}))
     merge_writes(writer_.make_writes(verb, player, arrival, get_current_version()));

@@ -35,6 +35,8 @@ class OutputControl {
 
   RefusalReason execute_command(const SinkCommand& command);
   void merge_writes(std::span<const RegisterWrite> writes);
+  /// Whether an earlier process of this host began a later era than the running one with `mute`.
+  [[nodiscard]] bool is_mute_of_lost_era(const RegisterWrite& mute) const;
   [[nodiscard]] RegisterVersion get_current_version() const;
 
   NodeContext& context_;

@@ -31,5 +31,23 @@ TEST(OutputRegisters, EraOfAReplacedSinkPrecedesThatOfItsSuccessor) {
   EXPECT_FALSE(registers.get_write(NodeId()).is_set());
 }
 
+TEST(OutputRegisters, MuteOfARestartHidesTheLastCommandOnlyUntilItsEraContinues) {
+  using enum MuteState;
+  std::array writes{make_write(0, 2s, 3s, kOff), make_write(0, 2s, 5s, kRequested),
+                    make_write(0, 7s, 0s, kAfterRestart), make_write(0, 9s, 0s, kAfterRestart)};
+  do {
+    OutputRegisters registers;
+    registers.merge_writes(writes);
+    EXPECT_EQ(registers.get_write(NodeId()), make_write(0, 9s, 0s, kAfterRestart));
+    EXPECT_TRUE(registers.merge_writes(writes).empty());
+
+    OutputRegisters copy;
+    copy.merge_writes(registers.list_writes());
+    EXPECT_EQ(copy, registers);
+    copy.merge_writes(std::array{make_write(1, 2s, 0s, kAfterRestart)});
+    EXPECT_EQ(copy.list_writes(), std::vector{make_write(1, 2s, 5s, kRequested)});
+  } while (std::ranges::next_permutation(writes).found);
+}
+
 }  // namespace
 }  // namespace cuelock
