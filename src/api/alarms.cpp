@@ -11,6 +11,10 @@
 namespace cuelock {
 namespace {
 
+bool is_recovering(const ClusterStatus& status) {
+  return status.standing.value_or(Standing::kAdmitted) != Standing::kAdmitted;
+}
+
 void add_voter_alarm(const ClusterStatus& status, NodeId node, const Rig& rig,
                      std::vector<Alarm>& alarms) {
   if (!status.leader) {
@@ -18,7 +22,11 @@ void add_voter_alarm(const ClusterStatus& status, NodeId node, const Rig& rig,
         "{} knows no leader, so new cues are refused; released cues keep playing. Start or "
         "reconnect at least {} of the {} voters.",
         rig.get_node_name(node), (rig.voter_count / 2) + 1, rig.voter_count);
-    if (status.standing.value_or(Standing::kAdmitted) != Standing::kAdmitted) {
+    if (is_recovering(status) && status.cue_log_failing) {
+      message +=
+          " This voter is recovering, and may be waiting for the sink's cue log. Clear the alarm "
+          "cue_log_failing first: `cuelock recover` can lose the cues that only the sink has.";
+    } else if (is_recovering(status)) {
       message +=
           " This voter is recovering, so an election may need more. If the other voters cannot "
           "be started, or already run, use `cuelock recover`.";
@@ -35,6 +43,22 @@ void add_voter_alarm(const ClusterStatus& status, NodeId node, const Rig& rig,
                     fmt::format("Unreachable or behind the leader: {}. Check each voter's process, "
                                 "disk and network link.",
                                 fmt::join(names, ", "))});
+}
+
+Alarm make_cue_log_alarm(const ClusterStatus& status, NodeId node, const Rig& rig) {
+  // The sink reads its log only when it starts. After a write error, a restart could lose entries.
+  const bool may_block_election =
+      !status.leader && (node == rig.get_sink() ? !status.presenting : is_recovering(status));
+  if (may_block_election) {
+    return {"cue_log_failing",
+            "The sink cannot read or write its copy of the cue log, which the voters may need. If "
+            "its log reports a read error, repair its disk and restart the sink now. Otherwise "
+            "keep it running, and free space on its disk."};
+  }
+  return {"cue_log_failing",
+          "The sink cannot store its copy of the cue log; playback is not affected. Free space on "
+          "the sink's disk or replace it. If its log reports a read error, restart the sink after "
+          "the show."};
 }
 
 void add_surface_alarms(const ClusterStatus& status, const Rig& rig, std::vector<Alarm>& alarms) {
@@ -251,12 +275,7 @@ std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node, const R
                       "The sink is dropping ticks from its frame log; playback is not affected. "
                       "Free space on the sink's disk or replace it."});
   }
-  if (status.cue_log_failing) {
-    alarms.push_back({"cue_log_failing",
-                      "The sink cannot store its copy of the cue log; playback is not affected. "
-                      "Free space on the sink's disk or replace it. If its log reports a read "
-                      "error, restart the sink after the show."});
-  }
+  if (status.cue_log_failing) alarms.push_back(make_cue_log_alarm(status, node, rig));
   add_miss_alarms(status.misses, rig, alarms);
   add_mute_alarm(status.mute, alarms);
   if (status.show) add_show_alarms(*status.show, rig, alarms);
