@@ -1,5 +1,6 @@
 #include "control/media_name_reader.h"
 
+#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 
 namespace cuelock {
@@ -14,8 +15,24 @@ constexpr Duration kWaitInterval = 5ms;
 MediaNameReader::MediaNameReader(boost::asio::io_context& io_context, Read read,
                                  MediaHandler on_media)
     : io_context_(io_context), read_(std::move(read)), on_media_(std::move(on_media)) {
-  boost::asio::post(thread_, [] { ::pthread_setname_np(::pthread_self(), "media-names"); });
   for (const auto& media : read_()) on_media_(media);
+  thread_ = std::thread([worker = worker_] {
+    ::pthread_setname_np(::pthread_self(), "media-names");
+    const auto work = boost::asio::make_work_guard(worker->jobs);
+    worker->jobs.run();
+  });
+}
+
+MediaNameReader::~MediaNameReader() {
+  {
+    const std::scoped_lock lock(worker_->mutex);
+    worker_->jobs.stop();
+  }
+  if (is_reading()) {
+    thread_.detach();
+  } else {
+    thread_.join();
+  }
 }
 
 void MediaNameReader::reload_names() {
@@ -36,11 +53,14 @@ std::future<void> MediaNameReader::start_read() {
   result_ = task.get_future();
   std::promise<void> start;
   auto started = start.get_future();
-  boost::asio::post(thread_, [this, task = std::move(task), start = std::move(start)]() mutable {
+  auto job = [this, &worker = *worker_, task = std::move(task),
+              start = std::move(start)]() mutable {
     start.set_value();
     task();
-    boost::asio::post(io_context_, [this] { deliver_result(); });
-  });
+    const std::scoped_lock lock(worker.mutex);
+    if (!worker.jobs.stopped()) boost::asio::post(io_context_, [this] { deliver_result(); });
+  };
+  boost::asio::post(worker_->jobs, std::move(job));
   return started;
 }
 

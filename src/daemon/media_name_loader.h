@@ -12,7 +12,7 @@ namespace cuelock {
 /// earlier ones gives its assets other indexes, so the names of the active version take precedence.
 class MediaNameLoader {
  public:
-  explicit MediaNameLoader(const ClusterConfig& config) : config_(config) {}
+  explicit MediaNameLoader(ClusterConfig config) : config_(std::move(config)) {}
 
   /// For any thread. It takes effect in the next call of `load_names`.
   void set_active_version(MediaVersion version) { active_version_ = version; }
@@ -20,7 +20,8 @@ class MediaNameLoader {
   [[nodiscard]] std::vector<StagedMedia> load_names();
 
  private:
-  const ClusterConfig& config_;
+  /// A copy, because a hung call of `load_names` outlives the voter.
+  ClusterConfig config_;
   std::atomic<MediaVersion> active_version_ = config_.rig.media_version;
   std::set<MediaVersion> known_versions_{config_.rig.media_version};
   /// The last active version whose manifest was readable.

@@ -80,10 +80,10 @@ void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& l
   Voter voter(loop.get_context(), disk);
   set_thread_priority(Priority::kVoter);
 
-  MediaNameLoader name_loader(config);
-  ControlHub hub(config.rig, node.id, {.on_input = loop.make_waker(), .read_staged_media = [&] {
-                                         return name_loader.load_names();
-                                       }});
+  const auto name_loader = std::make_shared<MediaNameLoader>(config);
+  ControlHub hub(config.rig, node.id,
+                 {.on_input = loop.make_waker(),
+                  .read_staged_media = [name_loader] { return name_loader->load_names(); }});
   const HttpServer http(hub, make_http_options(config, node));
   AdapterContext adapters(hub, config.control, node.host);
   OscServer osc(adapters, node.osc_port);
@@ -102,7 +102,7 @@ void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& l
     voter.poll();
     sync_monitor.observe_disk();
     if (voter.has_failed()) throw std::runtime_error(disk.get_failure_message());
-    name_reporter.report_changes(voter, hub, name_loader);
+    name_reporter.report_changes(voter, hub, *name_loader);
     if (const auto now = loop.get_context().now; const auto show_time = voter.get_show_time(now))
       adapters.set_clock_offset(show_time->time_since_epoch() - now.time_since_epoch());
     const auto next_priority = voter.is_recovering() ? Priority::kNormal : Priority::kVoter;

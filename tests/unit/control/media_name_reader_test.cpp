@@ -28,5 +28,30 @@ TEST(MediaNameReader, DeliversTheResultOfAHungReadLaterAndReadsAgain) {
   EXPECT_THAT(versions, testing::ElementsAre(MediaVersion(1), MediaVersion(2), MediaVersion(3)));
 }
 
+TEST(MediaNameReader, IsDestroyedWhileAReadHangs) {
+  std::promise<void> disk_recovery;
+  std::promise<void> read_end;
+  const auto has_read_ended = read_end.get_future();
+  {
+    boost::asio::io_context context;
+    MediaNameReader reader(
+        context,
+        [read_count = std::make_shared<int>(), recovery = disk_recovery.get_future().share(),
+         end = std::make_shared<std::promise<void>>(std::move(read_end))] {
+          if (++*read_count > 1) {
+            std::ignore = recovery.wait_for(20s);
+            end->set_value_at_thread_exit();
+          }
+          return std::vector<StagedMedia>();
+        },
+        [](const StagedMedia&) {});
+    reader.reload_names();
+    ASSERT_TRUE(reader.is_reading());
+  }
+  EXPECT_EQ(has_read_ended.wait_for(0s), std::future_status::timeout);
+  disk_recovery.set_value();
+  has_read_ended.wait();
+}
+
 }  // namespace
 }  // namespace cuelock
