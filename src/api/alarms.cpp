@@ -270,6 +270,11 @@ std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node, const R
                                   "cannot run. Check the sink's process and network link.",
                                   rig.get_node_name(node))});
   }
+  if (status.feed_stalled) {
+    alarms.push_back({"sink_feed_stalled",
+                      "The sink hears the leader but receives no log entries, so new cues cannot "
+                      "run. Check the MTU of its network link with `cuelock preflight`."});
+  }
   if (status.frame_log_failing) {
     alarms.push_back({"frame_log_failing",
                       "The sink is dropping ticks from its frame log; playback is not affected. "

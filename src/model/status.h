@@ -92,6 +92,8 @@ struct ClusterStatus {
   bool frame_log_failing = false;
   /// The sink cannot store its copy of the cue log.
   bool cue_log_failing = false;
+  /// Set on the sink while it hears the leader but receives none of the offered entries.
+  bool feed_stalled = false;
   std::optional<NodeId> leader;
   /// Admitted voters that answer the leader and have its log.
   VoterSet healthy_voters;

@@ -366,6 +366,7 @@ ClusterStatus Sink::get_status() const {
   ClusterStatus status{.presenting = presenting_,
                        .frame_log_failing = recorder_.is_failing(),
                        .cue_log_failing = store_.is_failing(),
+                       .feed_stalled = feed_monitor_.is_stalled(),
                        .term = request.round.term,
                        .last_index = log_.get_last_index(),
                        .release_index = store_.get_release().index,

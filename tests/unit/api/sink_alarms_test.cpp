@@ -48,5 +48,11 @@ TEST_F(SinkAlarmsTest, RestartOfAFailingSinkWaitsIfNoVoterNeedsItsLog) {
   EXPECT_THAT(list_alarms(status, voter, rig), advises_waiting);
 }
 
+TEST_F(SinkAlarmsTest, SinkThatReceivesNoEntryRaisesAnAlarm) {
+  status.feed_stalled = true;
+  EXPECT_THAT(list_alarms(status, rig.get_sink(), rig),
+              ElementsAre(FieldsAre("sink_feed_stalled", HasSubstr("MTU"))));
+}
+
 }  // namespace
 }  // namespace cuelock

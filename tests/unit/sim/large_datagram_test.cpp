@@ -10,9 +10,11 @@ class LargeDatagramTest : public Scenario {
  protected:
   void SetUp() override { start_cluster(make_rig(3, 1)); }
 
-  void drop_large_cue(const NodeList& sources, const NodeList& destinations) {
-    drop_messages(sources, destinations,
-                  [](const Message& message) { return encode_message(message).size() > 1000; });
+  void drop_large_cue(const NodeList& sources, const NodeList& destinations,
+                      Duration duration = kForever) {
+    drop_messages(
+        sources, destinations,
+        [](const Message& message) { return encode_message(message).size() > 1000; }, duration);
     auto request = make_cue();
     auto& actions = std::get<Cue>(request.command).actions;
     actions.resize(1000, Action(actions.front()));
@@ -44,6 +46,14 @@ TEST_F(LargeDatagramTest, SinkThatReceivesNoEntryIsNotReady) {
   }
   EXPECT_THAT(send_request(make_cue()), is_refused(RefusalReason::kSinkUnavailable));
   EXPECT_EQ(blank_count_, 0);
+}
+
+TEST_F(LargeDatagramTest, SinkReportsItsStalledFeedUntilItReceivesTheEntries) {
+  EXPECT_FALSE(get_status(sink_).feed_stalled);
+  drop_large_cue(nodes_, {sink_}, 4s);
+  EXPECT_TRUE(get_status(sink_).feed_stalled);
+  advance_time(2s);
+  EXPECT_FALSE(get_status(sink_).feed_stalled);
 }
 
 }  // namespace
