@@ -1,6 +1,7 @@
 #include "client/cluster_client.h"
 
 #include <boost/json/serialize.hpp>
+#include <condition_variable>
 #include <ranges>
 #include <thread>
 
@@ -31,6 +32,8 @@ constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kShowLeaderTimeout = 1s;
 /// Even with a max_delay_frames of 0, a request may pass over voters that refuse it at once.
 constexpr Duration kMinSendWindow = 100ms;
+/// After this long without a reply, the other voters are asked about the voter's health.
+constexpr Duration kHealthCheckDelay = 200ms;
 
 /// The body of a successful response, or else the server's message as an error.
 Result<boost::json::value> parse_successful_response(const HttpResponse& response) {
@@ -115,6 +118,15 @@ bool plays_staged_asset(const Request& request, const Rig& rig) {
   return command != nullptr && std::ranges::any_of(command->operations, has_staged_asset);
 }
 
+bool fires_cue(const Request& request) {
+  return std::holds_alternative<Cue>(request.command) ||
+         (!has_verb(request, is_panic) && has_verb(request, [](TransportVerb verb) {
+           using enum TransportVerb;
+           return verb == kGo || verb == kStart || verb == kGoto || verb == kBack ||
+                  verb == kActions;
+         }));
+}
+
 }  // namespace
 
 std::vector<Alarm> NodeStatus::read_alarms() const {
@@ -132,11 +144,18 @@ struct ClusterClient::Submission {
   LocalTime send_deadline = kDistantFuture;
   /// No attempt starts later. The first one leaves time for a probe on a slow link.
   LocalTime first_send_deadline = kDistantFuture;
+  /// If set, `send_deadline` is this long after the start of the first attempt.
+  std::optional<Duration> retry_window;
   bool was_sent = false;
   Result<Reply> result = make_error("no voter was ready in time");
   bool decided = false;
   /// `result` is a voter's rejection of the token, which another voter may accept.
   bool has_token_error = false;
+
+  void begin_attempt() {
+    if (!std::exchange(was_sent, true) && retry_window)
+      send_deadline = read_monotonic_clock() + *retry_window;
+  }
 
   void record_attempt(Result<Reply> attempt) {
     const bool may_have_run = result && result->status == ReplyStatus::kUnconfirmed;
@@ -179,23 +198,28 @@ std::vector<Result<Reply>> ClusterClient::submit_cues(std::span<const Request> c
   std::vector<Submission> submissions;
   for (const Request& cue : cues) {
     Submission& submission = submissions.emplace_back();
-    if (cue.at_frame || cue.max_delay_frames == kDefaultMaxDelayFrames) continue;
+    if (cue.at_frame) continue;
     const Duration max_delay = cue.max_delay_frames * config_.rig.frame_rate.get_period();
+    if (cue.max_delay_frames == kDefaultMaxDelayFrames) {
+      // A late panic, stop or activation is better than none.
+      if (fires_cue(cue)) submission.retry_window = max_delay;
+      continue;
+    }
     submission.send_deadline = start_time + std::max(kMinSendWindow, max_delay);
     submission.first_send_deadline = start_time + std::max(kGetTimeout, max_delay);
   }
   return submit_until_decided(
-      std::move(submissions), retry_duration, [&](NodeId voter, auto indexes) {
+      std::move(submissions), retry_duration, [&](NodeId voter, auto indexes, const auto& stop) {
         boost::json::array bodies;
         for (const auto index : indexes) bodies.emplace_back(encode_request(cues[index], rig));
         return call_node(voter, get_request_path(cues.front()),
-                         bodies.size() == 1 ? serialize(bodies.front()) : serialize(bodies));
+                         bodies.size() == 1 ? serialize(bodies.front()) : serialize(bodies), stop);
       });
 }
 
 Result<Reply> ClusterClient::load_show(std::string_view text, Duration retry_duration) const {
-  const auto send_show = [&](NodeId voter, auto /*indexes*/) {
-    return call_node(voter, get_route(Endpoint::kLoadShow).path, std::string(text));
+  const auto send_show = [&](NodeId voter, auto /*indexes*/, const auto& stop) {
+    return call_node(voter, get_route(Endpoint::kLoadShow).path, std::string(text), stop);
   };
   return submit_until_decided({Submission()}, retry_duration, send_show).front();
 }
@@ -340,8 +364,21 @@ Result<NodeId> ClusterClient::select_voter(std::span<const NodeId> voters) const
 void ClusterClient::submit_to_voter(NodeId voter, std::span<const std::size_t> indexes,
                                     const Sender& send_requests,
                                     std::vector<Submission>& submissions) const {
-  for (const auto index : indexes) submissions[index].was_sent = true;
-  const auto response = send_requests(voter, indexes);
+  LocalTime retry_deadline = kDistantFuture;
+  for (const auto index : indexes) {
+    submissions[index].begin_attempt();
+    retry_deadline = std::min(retry_deadline, submissions[index].send_deadline);
+  }
+  // A voter that was just cut off replies after 2 s, which may be too late for a retry.
+  std::stop_source cancellation;
+  std::jthread health_monitor;
+  if (retry_deadline != kDistantFuture) {
+    health_monitor = std::jthread([&](const std::stop_token& stop) {
+      if (wait_until_unhealthy(voter, retry_deadline - kMinSendWindow, stop))
+        cancellation.request_stop();
+    });
+  }
+  const auto response = send_requests(voter, indexes, cancellation.get_token());
   if (is_token_rejected(response)) {
     const Error error{fmt::format("{}: {}", config_.rig.get_node_name(voter),
                                   parse_successful_response(*response).error().message)};
@@ -363,6 +400,30 @@ void ClusterClient::submit_to_voter(NodeId voter, std::span<const std::size_t> i
     if (ObjectReader(reply).read_string("reason") == kManifestMissingCode)
       submission.decided = false;
   }
+}
+
+bool ClusterClient::wait_until_unhealthy(NodeId voter, LocalTime deadline,
+                                         const std::stop_token& stop) const {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, kHealthCheckDelay, [] { return false; });
+  const auto is_waiting = [&] {
+    return !stop.stop_requested() && read_monotonic_clock() < deadline;
+  };
+  if (!is_waiting()) return false;
+  StatusPoller poller = make_poller();
+  for (const NodeId other : config_.rig.list_nodes(Role::kVoter)) {
+    if (other != voter) poller.add_node(other);
+  }
+  const auto has_report = [&](const StatusResponses& responses) {
+    return std::ranges::any_of(responses | std::views::values, [&](const StatusResponse& response) {
+      return is_complete(response) && !response.status->healthy_voters[voter.value];
+    });
+  };
+  while (is_waiting()) {
+    if (has_report(poller.wait_until(has_report, kRetryInterval))) return is_waiting();
+  }
+  return false;
 }
 
 Result<> ClusterClient::force_recovery(NodeId voter) const {

@@ -43,8 +43,8 @@ class ClusterClient {
   /// decided. Once every voter has been tried and `retry_duration` has elapsed, it returns
   /// `unconfirmed` if any attempt may have run, and otherwise the last refusal. An error means that
   /// nothing ran: no voter was reachable, or the server rejected the request or the token. A voter
-  /// counts max_delay_frames from its own receipt, so a value other than the default also ends the
-  /// retries.
+  /// counts max_delay_frames from its own receipt, so that limit also ends the retries. The default
+  /// limit does so only for a request that fires a cue, and counts from the first attempt.
   [[nodiscard]] Result<Reply> submit_request(const Request& request,
                                              Duration retry_duration = kDefaultRetryDuration) const;
   /// The same for independent cues, sent as one array. Only undecided cues are retried.
@@ -101,12 +101,16 @@ class ClusterClient {
   /// The sink if it answers, or else a voter, preferably one that hears the sink.
   [[nodiscard]] Result<NodeId> select_sink_route() const;
   /// Sends the requests with these indexes to a voter.
-  using Sender = std::function<Result<HttpResponse>(NodeId, std::span<const std::size_t>)>;
+  using Sender = std::function<Result<HttpResponse>(NodeId, std::span<const std::size_t>,
+                                                    const std::stop_token&)>;
   [[nodiscard]] std::vector<Result<Reply>> submit_until_decided(std::vector<Submission> submissions,
                                                                 Duration retry_duration,
                                                                 const Sender& send_requests) const;
   void submit_to_voter(NodeId voter, std::span<const std::size_t> indexes,
                        const Sender& send_requests, std::vector<Submission>& submissions) const;
+  /// Whether another voter reports `voter` as unhealthy before `deadline` and before `stop`.
+  [[nodiscard]] bool wait_until_unhealthy(NodeId voter, LocalTime deadline,
+                                          const std::stop_token& stop) const;
 
   const ClusterConfig& config_;
   Duration hedge_delay_;

@@ -1,7 +1,6 @@
 #include "client/cluster_client.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <mutex>
@@ -245,15 +244,30 @@ TEST_F(ClusterClientTest, RetriesTheExportWhileTheVoterReadsAManifest) {
   EXPECT_TRUE(client.export_show());
 }
 
-using KnownBugClientTest = ClusterClientTest;
-
-TEST_F(KnownBugClientTest, DoesNotRetryAfterTheDefaultMaxDelayFrames) {
+TEST_F(ClusterClientTest, DoesNotRetryAfterTheDefaultMaxDelayFrames) {
   add_node(0);
   auto& second = add_node(1, {{"a", make_acknowledgement()}});
-  ASSERT_TRUE(client.submit_request(make_stop_cue("a")));
-  constexpr auto kJournalPath = "journal/bugs/command-retry-ignores-max-delay.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(second.get_history(), IsEmpty()) << kJournalPath,
-                          kJournalPath);
+  EXPECT_EQ(client.submit_request(make_stop_cue("a")).value().status, ReplyStatus::kUnconfirmed);
+  EXPECT_THAT(second.get_history(), IsEmpty());
+}
+
+TEST_F(ClusterClientTest, RetriesAPanicAfterTheDefaultMaxDelayFrames) {
+  add_node(0);
+  add_node(1, {{"a", make_acknowledgement()}});
+  const TransportCommand panic{.operations = {{.verb = TransportVerb::kPanic}}};
+  EXPECT_TRUE(is_acknowledged(client.submit_request({.request_id = "a", .command = panic})));
+}
+
+TEST_F(ClusterClientTest, RetriesInTimeIfTheVoterWasJustCutOff) {
+  add_node(0);
+  status.leader = NodeId(1);
+  status.healthy_voters.reset(0);
+  add_node(1, {{"a", make_acknowledgement()}});
+  // The limit is below the 2 s after which voter-0 replies. A stall of the host can spoil a call.
+  Request request = make_stop_cue("a");
+  request.max_delay_frames = 100;
+  EXPECT_TRUE(is_acknowledged(client.submit_request(request)) ||
+              is_acknowledged(client.submit_request(request)));
 }
 
 TEST_F(ClusterClientTest, CountsThePriorDelayAgainstMaxDelayFrames) {
