@@ -234,6 +234,9 @@ Result<std::string> ClusterClient::export_show() const {
     std::this_thread::sleep_for(kRetryInterval);
     response = get_from_voter(path);
   }
+  if (response && response->status == kServiceUnavailable) {
+    if (auto other = get_from_follower(path)) response = *std::move(other);
+  }
   if (!response) return tl::unexpected(response.error());
   if (response->status / 100 == 2) return std::move(response->body);
   return tl::unexpected(parse_successful_response(*response).error());
@@ -257,6 +260,24 @@ Result<HttpResponse> ClusterClient::get_from_voter(std::string_view path) const 
   auto status = wait_for_leader(kShowLeaderTimeout);
   if (!status) status = fetch_status();
   return status.and_then([&](const NodeStatus& source) { return call_node(source.node, path); });
+}
+
+std::optional<HttpResponse> ClusterClient::get_from_follower(std::string_view path) const {
+  const auto leader = wait_for_leader(kShowLeaderTimeout);
+  if (!leader) return std::nullopt;
+  // The second round finds the voters that were lagging, or reading a manifest, during the first.
+  for (const Duration delay : {Duration(), kGetTimeout}) {
+    std::this_thread::sleep_for(delay);
+    for (const NodeId voter : config_.rig.list_nodes(Role::kVoter)) {
+      if (voter == leader->node || !leader->healthy_voters[voter.value]) continue;
+      const auto status = fetch_status(voter);
+      if (!status || status->term != leader->term || status->last_index < leader->last_index)
+        continue;
+      if (auto response = call_node(voter, path); response && response->status / 100 == 2)
+        return *std::move(response);
+    }
+  }
+  return std::nullopt;
 }
 
 Result<NodeId> ClusterClient::select_sink_route() const {

@@ -60,7 +60,7 @@ class ClusterClient {
   /// Loads the text of a show file, with the retries of submit_request.
   [[nodiscard]] Result<Reply> load_show(std::string_view text,
                                         Duration retry_duration = kDefaultRetryDuration) const;
-  /// The loaded show as a show file, from the leader if there is one.
+  /// The loaded show as a show file, from the leader if there is one and it has the manifests.
   [[nodiscard]] Result<std::string> export_show() const;
   /// Adds the surface groups of the loaded show to `names`.
   [[nodiscard]] Result<> add_surface_groups(NameIndex& names) const;
@@ -95,6 +95,8 @@ class ClusterClient {
                                            bool (*is_sufficient)(const StatusResponse&),
                                            bool waits_for_all) const;
   [[nodiscard]] Result<HttpResponse> get_from_voter(std::string_view path) const;
+  /// A successful response of a follower that has every entry of the leader's log.
+  [[nodiscard]] std::optional<HttpResponse> get_from_follower(std::string_view path) const;
   /// The kernel accepts connections for a stalled voter. Without this probe a request would wait
   /// for its whole timeout, and could still run whenever that voter resumes.
   [[nodiscard]] Result<NodeId> select_voter(std::span<const NodeId> voters) const;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <climits>
 #include <deque>
 #include <mutex>
 #include <ranges>
@@ -39,10 +40,10 @@ class FakeNode {
   void start_answering() { server_.start_thread(); }
   [[nodiscard]] std::uint16_t get_port() const { return server_.get_port(); }
 
-  /// Until the second query of its status, the node has a show that it cannot export.
-  void delay_manifest() {
+  /// Until `query_count` queries of its status, the node has a show that it cannot export.
+  void delay_manifest(int query_count = 2) {
     const std::scoped_lock lock(mutex_);
-    remaining_query_count_ = 2;
+    remaining_query_count_ = query_count;
     server_.deliver_show(std::make_shared<Show>(Show{.asset_name_hashes = {1}}));
   }
 
@@ -241,6 +242,18 @@ TEST_F(ClusterClientTest, RetriesTheExportWhileTheVoterReadsAManifest) {
   status.leader = NodeId(0);
   add_node(0).delay_manifest();
   add_node(1);
+  EXPECT_TRUE(client.export_show());
+}
+
+TEST_F(ClusterClientTest, ExportsFromACurrentFollowerIfTheLeaderLacksAManifest) {
+  status.leader = NodeId(0);
+  status.last_index = LogIndex(9);
+  add_node(0).delay_manifest(INT_MAX);
+  status.last_index = LogIndex(8);
+  add_node(1);
+  EXPECT_THAT(get_error_message(client.export_show()), HasSubstr("lacks a media manifest"));
+  status.last_index = LogIndex(9);
+  add_node(2);
   EXPECT_TRUE(client.export_show());
 }
 
