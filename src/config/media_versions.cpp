@@ -1,5 +1,6 @@
 #include "config/media_versions.h"
 
+#include <fstream>
 #include <set>
 
 #include "config/directory_listing.h"
@@ -14,6 +15,8 @@ namespace fs = std::filesystem;
 /// Written last, so a version without it is incomplete.
 constexpr std::string_view kStagedFileName = "staged.toml";
 constexpr std::int64_t kStagedFileVersion = 1;
+constexpr std::string_view kActiveFileName = "active-media.toml";
+constexpr std::int64_t kActiveFileVersion = 1;
 
 /// Pairs of a sequence number and a version.
 std::set<std::pair<std::int64_t, MediaVersion>> read_staged_files(const ClusterConfig& config) {
@@ -53,6 +56,21 @@ void publish_media_version(const ClusterConfig& config, MediaVersion version) {
   write_file(get_version_directory(config, config.directory, version) / kStagedFileName,
              fmt::format("version = {}\nsequence = {}\n", kStagedFileVersion,
                          staged.empty() ? 1 : staged.rbegin()->first + 1));
+}
+
+void record_active_version(const ClusterConfig& config, MediaVersion version) {
+  if (read_recorded_version(config) == version) return;
+  std::ofstream(config.directory / kActiveFileName) << fmt::format(
+      "version = {}\nmedia_version = {:?}\n", kActiveFileVersion, format_media_version(version));
+}
+
+std::optional<MediaVersion> read_recorded_version(const ClusterConfig& config) {
+  std::optional<MediaVersion> version;
+  std::ignore = read_toml_file(config.directory / kActiveFileName, kActiveFileVersion,
+                               [&](const TableReader& root) {
+                                 version = parse_media_version(root.get_string("media_version"));
+                               });
+  return version;
 }
 
 Result<Manifest> read_version_manifest(const ClusterConfig& config, MediaVersion version) {

@@ -20,6 +20,12 @@ inline constexpr std::string_view kVersionsDirectoryName = "versions";
 /// Makes `version` the newest in that list, atomically. Throws std::system_error.
 void publish_media_version(const ClusterConfig& config, MediaVersion version);
 
+/// Notes the version that a player of this machine plays. The file is only a hint for staging, so
+/// it is not synced and errors are ignored.
+void record_active_version(const ClusterConfig& config, MediaVersion version);
+/// Unset if the file is missing or damaged.
+[[nodiscard]] std::optional<MediaVersion> read_recorded_version(const ClusterConfig& config);
+
 [[nodiscard]] Result<Manifest> read_version_manifest(const ClusterConfig& config,
                                                      MediaVersion version);
 /// Opens the copy of `version` that `player` has. Missing media files are not an error.

@@ -19,6 +19,7 @@ ChunkReader* MediaLibrary::find_reader(MediaVersion version) const {
 void MediaLibrary::select_version(MediaVersion version) {
   if (version == MediaVersion()) version = initial_version_;
   if (selected_version_.exchange(version) != version) notifier_.notify();
+  has_selection_ = true;
 }
 
 void MediaLibrary::request_version(MediaVersion version) {

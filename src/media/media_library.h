@@ -30,6 +30,8 @@ class MediaLibrary {
   /// Notified when the selected or the requested version changes.
   [[nodiscard]] Notifier& get_notifier() { return notifier_; }
   [[nodiscard]] MediaVersion get_selected_version() const { return selected_version_; }
+  /// False until the first `select_version`. The initial version is then only a default.
+  [[nodiscard]] bool has_selection() const { return has_selection_; }
   [[nodiscard]] MediaVersion get_requested_version() const { return requested_version_; }
   /// Takes precedence over an earlier reader of the same version.
   void add_reader(std::unique_ptr<ChunkReader> reader);
@@ -48,6 +50,7 @@ class MediaLibrary {
   std::deque<Entry> entries_;
   const MediaVersion initial_version_;
   std::atomic<MediaVersion> selected_version_;
+  std::atomic<bool> has_selection_ = false;
   std::atomic<MediaVersion> requested_version_;
   Notifier notifier_;
 

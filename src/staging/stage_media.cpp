@@ -35,7 +35,7 @@ class Stager {
                             std::optional<MediaVersion> active_version) {
     const auto lock = open_file(config_.directory, O_RDONLY | O_DIRECTORY);
     check_system_call(::flock(lock.get(), LOCK_EX | LOCK_NB), "another process is staging media");
-    read_earlier_versions(active_version);
+    read_earlier_versions(active_version ? active_version : read_recorded_version(config_));
     assign_asset_ids();
     const MediaVersion version = write_manifest();
     for (const NodeId player : players) install_version(player, version);
@@ -55,23 +55,23 @@ class Stager {
     if (has_copy) catalogue_ = unwrap_result(read_manifest_file(versions_directory_));
     history_ = unwrap_result(read_version_history(versions_directory_));
     std::vector<Asset> newest;
-    std::vector<Asset> active;
+    std::set<std::string> removed_names;
+    const auto add_removed_assets = [&](const std::vector<Asset>& assets) {
+      for (const auto& [name, frame_count] : assets) {
+        if (frame_count > 0 && !sources_.contains(name) && removed_names.insert(name).second)
+          result_.removed_assets.push_back(name);
+      }
+    };
     for (const MediaVersion version : list_media_versions(config_)) {
       auto result = read_version_manifest(config_, version);
       if (!result && has_copy) continue;
       Manifest manifest = unwrap_result(std::move(result));
       newest = manifest.list_assets();
-      if (version == active_version) active = newest;
+      if (!active_version || version == active_version) add_removed_assets(newest);
       history_[version] = {manifest.chunk_table_hash, newest.size()};
       if (newest.size() > catalogue_.assets.size()) catalogue_ = std::move(manifest);
     }
-    std::set<std::string> removed_names;
-    for (const auto& assets : {active, newest}) {
-      for (const auto& [name, frame_count] : assets) {
-        if (frame_count > 0 && !sources_.contains(name) && removed_names.insert(name).second)
-          result_.removed_assets.push_back(name);
-      }
-    }
+    add_removed_assets(newest);
   }
 
   void assign_asset_ids() {

@@ -12,14 +12,15 @@ struct StageOptions {
   std::filesystem::path source_directory;
   /// By default assets.csv in `source_directory`, if it exists.
   std::filesystem::path table_path;
-  /// Unset if the cluster has not answered.
+  /// Unset if the cluster has not answered. The local players' record then replaces it.
   std::optional<MediaVersion> active_version;
 };
 
 struct StageResult {
   Manifest manifest;
   InstallTotals totals;
-  /// The assets that the last staged or the active version has and this one lacks.
+  /// The assets that the last staged or the active version has and this one lacks. If the active
+  /// version is unknown, it may be any of this machine.
   std::vector<std::string> removed_assets;
 };
 

@@ -52,9 +52,11 @@ void MediaSupervisor::run_supervisor() {
   raise_descriptor_limit();  // Each staged version keeps its chunk table open.
   Notifier& notifier = library_.get_notifier();
   MediaStatus previous;
+  std::optional<MediaVersion> recorded_version;
   while (!stop_.is_requested()) {
     notifier.consume_notifications();
     open_version(library_.get_requested_version());
+    const bool has_selection = library_.has_selection();
     const MediaVersion version = library_.get_selected_version();
     // Staging the version again replaces a damaged chunk table.
     if (previous.phase == MediaPhase::kRepairing && active_reader_->get_table().is_unlinked()) {
@@ -71,6 +73,8 @@ void MediaSupervisor::run_supervisor() {
       log_status(status);
       on_change_();
     }
+    if (has_selection && std::exchange(recorded_version, version) != version)
+      record_active_version(config_, version);
     previous = std::move(status);
     std::ignore = stop_.wait_for_events(notifier.get_descriptor(), POLLIN, kPollInterval);
   }

@@ -157,11 +157,22 @@ def stage_two_updates(cluster):
     return stage_logo("correction")
 
 
-@expect_known_bug("removed-assets-ignore-active-version")
 def test_stage_names_the_active_versions_assets_without_a_cluster(start_controlled_cluster):
     cluster = start_controlled_cluster()
     cluster.end_nodes(list(cluster.processes), signal.SIGTERM)
-    assert_bug_absent("asset-0" in stage_two_updates(cluster), "removed_assets lacks asset-0")
+    assert "asset-0" in stage_two_updates(cluster)
+
+
+def test_stage_without_a_cluster_omits_assets_of_inactive_versions(start_controlled_cluster):
+    cluster = start_controlled_cluster()
+    stage_two_updates(cluster)
+    cluster.run_command("media", "activate")
+    active_version = cluster.get_status("voter-0")["media_version"]
+    path = cluster.directory / "active-media.toml"
+    wait_until(lambda: path.exists() and active_version in path.read_text(), "the players' record")
+    cluster.end_nodes(list(cluster.processes), signal.SIGTERM)
+    result = cluster.run_command("media", "stage", cluster.directory.with_name("source"), "--json")
+    assert json.loads(result.stdout)["removed_assets"] == []
 
 
 def test_stage_names_the_assets_that_the_active_version_would_lose(start_controlled_cluster):
