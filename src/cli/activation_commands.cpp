@@ -10,6 +10,7 @@
 #include "client/cue_file.h"
 #include "client/text_format.h"
 #include "client/version_prefix.h"
+#include "config/client_config.h"
 #include "config/media_versions.h"
 
 namespace cuelock {
@@ -32,7 +33,7 @@ Result<ExitStatus> submit_media_switch(SubmissionArguments arguments, MediaVersi
 }
 
 Result<ExitStatus> run_activate(const ActivationArguments& arguments) {
-  const auto config = load_cluster_config(arguments.submission.directory);
+  const auto config = load_client_config(arguments.submission.directory);
   if (!config) return tl::unexpected(config.error());
   const auto versions = list_media_versions(*config);
   if (!arguments.version_prefix && versions.size() == 1) {
@@ -75,7 +76,7 @@ bool has_rollback_run(const ClusterConfig& config, boost::json::object fields,
 }
 
 Result<ExitStatus> run_rollback(const SubmissionArguments& arguments) {
-  const auto config = load_cluster_config(arguments.directory);
+  const auto config = load_client_config(arguments.directory);
   if (!config) return tl::unexpected(config.error());
   // Any other voter may have missed the last activation.
   const auto status = ClusterClient(*config).wait_for_leader(kDefaultRetryDuration);
@@ -91,7 +92,7 @@ Result<ExitStatus> run_rollback(const SubmissionArguments& arguments) {
 }
 
 Result<ExitStatus> run_media_status(const SubmissionArguments& arguments) {
-  const auto config = load_cluster_config(arguments.directory);
+  const auto config = load_client_config(arguments.directory);
   if (!config) return tl::unexpected(config.error());
   const auto status = ClusterClient(*config).fetch_status();
   if (!status) return report_failure(status.error().message);

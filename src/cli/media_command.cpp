@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "client/cluster_client.h"
 #include "client/version_prefix.h"
+#include "config/client_config.h"
 #include "config/endpoints.h"
 #include "config/media_versions.h"
 #include "staging/check_media.h"
@@ -51,7 +52,7 @@ class ProgressBar {
 };
 
 Result<LocalPlayers> load_local_players(const std::filesystem::path& directory) {
-  auto config = load_cluster_config(directory);
+  auto config = load_client_config(directory);
   if (!config) return tl::unexpected(config.error());
   if (config->profile == DirectoryProfile::kOperator) {
     // There, all players share the one copy of the media that `verify` reads.
@@ -68,7 +69,7 @@ Result<LocalPlayers> load_local_players(const std::filesystem::path& directory) 
 
 /// Staging also works while the cluster is stopped, and on a player's host, which has no token.
 std::optional<MediaVersion> fetch_active_version(const std::filesystem::path& directory) {
-  const auto config = load_cluster_config(directory);
+  const auto config = load_client_config(directory);
   if (!config || config->operator_token.empty()) return std::nullopt;
   const auto status = ClusterClient(*config).fetch_status();
   return status ? std::optional(status->media_version) : std::nullopt;
@@ -140,7 +141,7 @@ Result<ExitStatus> run_media_verify(const MediaArguments& arguments) {
 }
 
 Result<ExitStatus> run_media_list(const MediaArguments& arguments) {
-  const auto config = load_cluster_config(arguments.cluster_directory);
+  const auto config = load_client_config(arguments.cluster_directory);
   if (!config) return tl::unexpected(config.error());
   const auto versions = list_media_versions(*config);
   const auto version = arguments.version_prefix

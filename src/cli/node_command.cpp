@@ -1,6 +1,7 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "config/client_config.h"
 #include "config/endpoints.h"
 #include "daemon/daemon.h"
 #include "system/system_call.h"
@@ -14,13 +15,14 @@ struct NodeArguments {
 };
 
 Result<ExitStatus> run_named_node(const NodeArguments& arguments) {
-  const auto config = load_cluster_config(arguments.directory);
+  auto config = load_client_config(arguments.directory);
   if (!config) return tl::unexpected(config.error());
   const auto node = find_endpoint(*config, arguments.name);
   if (!node) {
     return make_error("no node is named \"{}\"; list the names with: cuelock nodes {}",
                       arguments.name, arguments.directory.string());
   }
+  apply_host_table(*config, load_endpoint_host_table(*config, node->id));
   // Read now: after an upgrade, the link names the deleted file.
   const auto program = std::filesystem::read_symlink("/proc/self/exe");
   return run_endpoint(*config, *node).map([&](StopReason reason) {

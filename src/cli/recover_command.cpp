@@ -1,5 +1,6 @@
 #include "cli/commands.h"
 #include "client/cluster_client.h"
+#include "config/client_config.h"
 
 namespace cuelock {
 namespace {
@@ -22,7 +23,7 @@ struct RecoverArguments {
 
 Result<ExitStatus> run_recover(const RecoverArguments& arguments) {
   if (!arguments.force) return make_error("recover needs --force\n{}", kRisk);
-  const auto config = load_cluster_config(arguments.directory);
+  const auto config = load_client_config(arguments.directory);
   if (!config) return tl::unexpected(config.error());
   const auto& rig = config->rig;
   const ClusterClient client(*config);

@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/submission.h"
 #include "client/text_format.h"
+#include "config/client_config.h"
 #include "config/media_versions.h"
 #include "parsing/unicode.h"
 #include "showfile/cue_sheet.h"
@@ -172,7 +173,7 @@ void add_show_command(CLI::App& program) {
   auto arguments = std::make_shared<ShowArguments>();
   const auto add_subcommand = [&](const char* name, const char* description, ShowHandler handler) {
     CLI::App& command = add_command(show, name, description, [arguments, handler] {
-      return load_cluster_config(arguments->directory).and_then([&](const ClusterConfig& config) {
+      return load_client_config(arguments->directory).and_then([&](const ClusterConfig& config) {
         return handler(*arguments, config);
       });
     });

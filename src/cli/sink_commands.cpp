@@ -2,6 +2,7 @@
 #include "api/reply_json.h"
 #include "cli/commands.h"
 #include "client/cluster_client.h"
+#include "config/client_config.h"
 
 namespace cuelock {
 namespace {
@@ -17,7 +18,7 @@ bool takes_player(SinkVerb verb) {
 }
 
 Result<ExitStatus> run_sink_command(SinkVerb verb, const SinkCommandArguments& arguments) {
-  const auto config = load_cluster_config(arguments.directory);
+  const auto config = load_client_config(arguments.directory);
   if (!config) return tl::unexpected(config.error());
   const auto player = config->find_node(arguments.player_name).value_or(NodeId());
   if (takes_player(verb) && config->rig.get_role(player) != Role::kPlayer) {

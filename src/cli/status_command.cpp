@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "client/cluster_client.h"
 #include "client/text_format.h"
+#include "config/client_config.h"
 #include "system/notifier.h"
 
 namespace cuelock {
@@ -43,7 +44,7 @@ ExitStatus print_status(const Result<NodeStatus>& status, const StatusArguments&
 }
 
 Result<ExitStatus> run_status(const StatusArguments& arguments) {
-  const auto config = load_cluster_config(arguments.directory);
+  const auto config = load_client_config(arguments.directory);
   if (!config) return tl::unexpected(config.error());
   const auto& rig = config->rig;
   const auto node = config->find_node(arguments.node_name);

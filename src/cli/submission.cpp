@@ -8,6 +8,7 @@
 #include "api/staged_media.h"
 #include "client/cue_file.h"
 #include "client/text_format.h"
+#include "config/client_config.h"
 #include "showfile/show_names.h"
 #include "system/clock.h"
 
@@ -118,7 +119,7 @@ void add_timing_options(CLI::App& command, SubmissionArguments& arguments) {
 
 Result<ExitStatus> submit_requests(const SubmissionArguments& arguments,
                                    const RequestSource& make_requests) {
-  const auto config = load_cluster_config(arguments.directory);
+  const auto config = load_client_config(arguments.directory);
   if (!config) return tl::unexpected(config.error());
   const ClusterClient client(*config);
   Duration group_delay{};

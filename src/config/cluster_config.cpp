@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "config/client_config.h"
 #include "config/cluster_file.h"
 #include "config/endpoint_resolver.h"
 #include "config/endpoints.h"
@@ -50,7 +51,7 @@ std::string_view get_role_name(Role role) {
   return role == Role::kVoter ? "voter" : "player";
 }
 
-Result<ClusterConfig> load_cluster_config(const std::filesystem::path& directory) {
+Result<ClusterConfig> load_client_config(const std::filesystem::path& directory) {
   if (directory.empty()) return make_error("the path of the cluster directory is empty");
   auto config = read_cluster_file(std::filesystem::absolute(directory));
   if (!config) return config;
@@ -61,6 +62,12 @@ Result<ClusterConfig> load_cluster_config(const std::filesystem::path& directory
   config->manifest = std::move(*manifest);
   apply_host_table(*config, load_host_table(*config));
   if (const auto result = read_secrets(*config); !result) return tl::unexpected(result.error());
+  return config;
+}
+
+Result<ClusterConfig> load_cluster_config(const std::filesystem::path& directory) {
+  auto config = load_client_config(directory);
+  if (config) apply_host_table(*config, load_stored_host_table(*config));
   return config;
 }
 

@@ -126,9 +126,24 @@ HostTable load_host_table(const ClusterConfig& config) {
       !stored && std::filesystem::exists(config.directory / kFileName, ignored)) {
     std::cerr << fmt::format("cuelock: warning: ignoring {}\n", stored.error().message);
   }
-  HostTable hosts = stored.value_or(HostTable());
+  return stored.value_or(HostTable());
+}
+
+HostTable load_stored_host_table(const ClusterConfig& config) {
+  HostTable hosts = config.hosts;
   for (const NodeConfig& endpoint : list_endpoints(config)) {
     if (endpoint.http_port != 0) add_stored_assignments(config, endpoint, hosts);
+  }
+  return hosts;
+}
+
+HostTable load_endpoint_host_table(const ClusterConfig& config, NodeId endpoint) {
+  HostTable hosts = config.hosts;
+  for (const NodeConfig& spare : config.spares) add_stored_assignments(config, spare, hosts);
+  for (NodeId node; node <= config.rig.get_sink(); ++node) {
+    // A node that has moved may have returned to its own host since.
+    if (node == endpoint || hosts.get_assignment(node).generation > 0)
+      add_stored_assignments(config, get_endpoint(config, node), hosts);
   }
   return hosts;
 }

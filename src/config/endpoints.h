@@ -24,11 +24,17 @@ namespace cuelock {
 /// Sets `config.hosts`, and gives each node the address and the directories of its endpoint.
 void apply_host_table(ClusterConfig& config, const HostTable& hosts);
 
-/// The assignments in replacements.toml and those that this host's data directories prove. The file
-/// is a cache: a missing, old or damaged one only delays a node.
+/// The assignments in replacements.toml. The file is a cache: a missing, old or damaged one only
+/// delays a node.
 [[nodiscard]] HostTable load_host_table(const ClusterConfig& config);
 /// Merges `hosts` into that file. Throws std::system_error.
 void update_replacements_file(const ClusterConfig& config, const HostTable& hosts);
 void remove_replacements_file(const ClusterConfig& config);
+
+/// `config.hosts`, and the assignments that this host's data directories prove.
+[[nodiscard]] HostTable load_stored_host_table(const ClusterConfig& config);
+/// The same for the process of `endpoint`. It does not read the directories of other nodes that
+/// have never moved, because their disks may hang.
+[[nodiscard]] HostTable load_endpoint_host_table(const ClusterConfig& config, NodeId endpoint);
 
 }  // namespace cuelock

@@ -5,6 +5,7 @@
 #include <future>
 #include <set>
 
+#include "config/client_config.h"
 #include "maintenance/local_endpoint.h"
 #include "maintenance/log_transfer.h"
 #include "system/address.h"
@@ -164,7 +165,7 @@ bool is_on_unknown_spare(const ClusterConfig& config, NodeId node) {
 }
 
 Result<ClusterConfig> load_current_config(const std::filesystem::path& directory) {
-  auto config = load_cluster_config(directory);
+  auto config = load_client_config(directory);
   if (!config || config->spares.empty()) return config;
   std::vector<NodeId> endpoints = config->rig.list_nodes(Role::kVoter);
   for (const NodeConfig& spare : config->spares) endpoints.push_back(spare.id);

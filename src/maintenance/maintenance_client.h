@@ -53,7 +53,7 @@ class MaintenanceClient {
 /// sink's hosts that answer have. That spare is then new to this host, and was not removed.
 [[nodiscard]] bool is_on_unknown_spare(const ClusterConfig& config, NodeId node);
 
-/// `load_cluster_config`, with the replacements that the voters' hosts and the spares know of.
+/// `load_client_config`, with the replacements that the voters' hosts and the spares know of.
 [[nodiscard]] Result<ClusterConfig> load_current_config(const std::filesystem::path& directory);
 
 }  // namespace cuelock

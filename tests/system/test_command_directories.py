@@ -164,11 +164,11 @@ def test_operator_forgets_a_replacement_that_most_voters_lack(cluster_directory)
             wait_until(lambda: not is_assignment_kept(), "the removal of the assignment")
 
 
-@pytest.mark.parametrize("name", ["versions", "data/voter-0"])
-def test_error_within_a_directory_listing_ends_only_that_listing(cluster, shim_path, name):
+@pytest.mark.parametrize("name, command", [("versions", "media list"), ("data/voter-0", "nodes")])
+def test_error_within_a_directory_listing_ends_only_that_listing(cluster, shim_path, name, command):
     stage_assets(cluster.directory, ["intro"])
     fault = {"LD_PRELOAD": shim_path, "FAILING_DIRECTORY": cluster.directory / name}
-    result = run_unchecked(cluster.directory, "media", "list", **fault)
+    result = run_unchecked(cluster.directory, *command.split(), **fault)
     assert result.returncode == 0 and "injected EIO" in result.stderr, result.stderr
 
 
@@ -184,8 +184,7 @@ def test_rotation_frees_a_full_disk(cluster):
         wait_until(lambda: not old_part_path.exists(), "the removal of the old part")
 
 
-@expect_known_bug("commands-list-data-directories")
 def test_mute_does_not_depend_on_the_data_directory_of_a_voter(cluster, shim_path):
     fault = {"LD_PRELOAD": shim_path, "FAILING_DIRECTORY": cluster.get_data_directory("voter-0")}
     result = run_unchecked(cluster.directory, "mute", **fault)
-    assert_bug_absent("injected EIO" not in result.stderr, "mute listed the voter's directory")
+    assert "injected EIO" not in result.stderr

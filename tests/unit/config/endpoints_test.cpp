@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "config/client_config.h"
 #include "config/initialize_cluster.h"
 #include "system/files.h"
 #include "system/temporary_directory.h"
@@ -47,6 +48,22 @@ TEST_F(Replacements, DataDirectoriesReplaceAMissingOrDamagedFile) {
   write_file(config_.directory / "replacements.toml", std::string(100, '\0'));
   EXPECT_EQ(load_cluster_config(config_.directory).value().hosts.list_assignments(),
             hosts_.list_assignments());
+}
+
+TEST_F(Replacements, ProcessReadsOnlyTheDataDirectoriesThatConcernIt) {
+  const ClusterConfig config = load_client_config(config_.directory).value();
+  EXPECT_TRUE(config.hosts.list_assignments().empty());
+  EXPECT_THAT(load_endpoint_host_table(config, sink_).list_assignments(),
+              testing::ElementsAre(hosts_.get_assignment(sink_)));
+  EXPECT_EQ(load_endpoint_host_table(config, NodeId(0)).list_assignments(),
+            hosts_.list_assignments());
+}
+
+TEST_F(Replacements, SpareLearnsThatItsNodeHasReturned) {
+  std::filesystem::create_directories(config_.directory / "data/sink/sink.3");
+  const ClusterConfig config = load_client_config(config_.directory).value();
+  EXPECT_EQ(load_endpoint_host_table(config, config.spares[0].id).get_assignment(sink_),
+            (HostAssignment{sink_, 3, ""}));
 }
 
 TEST_F(Replacements, FileOfAnotherClusterIsIgnored) {
