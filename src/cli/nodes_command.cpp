@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "config/endpoints.h"
+#include "maintenance/maintenance_client.h"
 
 namespace cuelock {
 namespace {
@@ -60,8 +61,11 @@ void print_nodes_table(const ClusterConfig& config) {
 }
 
 Result<ExitStatus> run_nodes(const NodesArguments& arguments) {
-  const auto config = load_cluster_config(arguments.directory);
+  auto config = load_cluster_config(arguments.directory);
   if (!config) return tl::unexpected(config.error());
+  // After a restore from backups, an operator's cache can be ahead of the cluster.
+  if (config->profile == DirectoryProfile::kOperator && config->hosts.get_revision() > 0)
+    refresh_host_table(*config);
   if (arguments.json) {
     print_nodes_json(*config);
   } else {
@@ -76,7 +80,7 @@ void add_nodes_command(CLI::App& program) {
   auto arguments = std::make_shared<NodesArguments>();
   CLI::App& command = add_command(program, "nodes", "List the nodes and their addresses",
                                   [arguments] { return run_nodes(*arguments); });
-  command.footer("It reads only DIR, so it also checks cluster.toml after an edit.");
+  command.footer("It needs no running node, so it also checks cluster.toml after an edit.");
   add_directory_argument(command, arguments->directory);
   add_json_flag(command, arguments->json);
 }

@@ -23,6 +23,11 @@ void NodeLocator::refresh_location(NodeId node) {
   const LocalTime now = read_monotonic_clock();
   if (config_.spares.empty() || now < next_refresh_time_) return;
   next_refresh_time_ = now + kMinRefreshInterval;
+  // After a restore from backups, an operator's cache can be ahead of the cluster.
+  if (config_.profile == DirectoryProfile::kOperator && config_.hosts.get_revision() > 0) {
+    hosts_ = fetch_current_hosts(config_, hosts_, kRefreshTimeout);
+    return;
+  }
   std::vector<NodeId> endpoints;
   for (const NodeConfig& spare : config_.spares) endpoints.push_back(spare.id);
   if (get_assigned_endpoint(config_, hosts_, node) != node) endpoints.push_back(node);

@@ -33,8 +33,8 @@ std::vector<EndpointState> fetch_states(const ClusterConfig& config,
   return states;
 }
 
-HostTable merge_states(const ClusterConfig& config, const std::vector<EndpointState>& states) {
-  HostTable hosts = config.hosts;
+HostTable merge_states(const ClusterConfig& config, HostTable hosts,
+                       const std::vector<EndpointState>& states) {
   for (const EndpointState& state : states) hosts.merge_assignments(state.assignments);
   try {
     update_replacements_file(config, hosts);
@@ -44,9 +44,10 @@ HostTable merge_states(const ClusterConfig& config, const std::vector<EndpointSt
   return hosts;
 }
 
-/// Whether `config` has an assignment that no host knows, although most voters have answered. The
+/// Whether `hosts` has an assignment that no host knows, although most voters have answered. The
 /// cluster has then lost it, as in a restore from backups.
-bool has_lost_assignment(const ClusterConfig& config, const std::vector<EndpointState>& states) {
+bool has_lost_assignment(const ClusterConfig& config, const HostTable& hosts,
+                         const std::vector<EndpointState>& states) {
   HostTable known;
   std::set<NodeId> voters;
   for (const EndpointState& state : states) {
@@ -54,7 +55,7 @@ bool has_lost_assignment(const ClusterConfig& config, const std::vector<Endpoint
     if (state.node && state.node->value < config.rig.voter_count) voters.insert(*state.node);
   }
   const auto revision = known.get_revision();
-  known.merge_assignments(config.hosts.list_assignments());
+  known.merge_assignments(hosts.list_assignments());
   return known.get_revision() != revision && 2 * voters.size() > config.rig.voter_count;
 }
 
@@ -147,7 +148,7 @@ Result<std::uint64_t> MaintenanceClient::collect_logs(
 
 HostTable fetch_host_table(const ClusterConfig& config, std::span<const NodeId> endpoints,
                            Duration timeout) {
-  return merge_states(config, fetch_states(config, endpoints, timeout));
+  return merge_states(config, config.hosts, fetch_states(config, endpoints, timeout));
 }
 
 bool is_on_unknown_spare(const ClusterConfig& config, NodeId node) {
@@ -164,18 +165,29 @@ bool is_on_unknown_spare(const ClusterConfig& config, NodeId node) {
   return 2 * knowing_count > std::ssize(states);
 }
 
+HostTable fetch_current_hosts(const ClusterConfig& config, HostTable hosts, Duration timeout) {
+  std::vector<NodeId> endpoints = config.rig.list_nodes(Role::kVoter);
+  for (const NodeConfig& spare : config.spares) endpoints.push_back(spare.id);
+  // A sink that has returned to its own host must be found even if no voter answers.
+  if (const NodeId sink = config.rig.get_sink(); get_assigned_endpoint(config, hosts, sink) != sink)
+    endpoints.push_back(sink);
+  const auto states = fetch_states(config, endpoints, timeout);
+  // In any other directory the file belongs to a node, and is part of its backup.
+  if (config.profile == DirectoryProfile::kOperator && has_lost_assignment(config, hosts, states)) {
+    remove_replacements_file(config);
+    hosts = {};
+  }
+  return merge_states(config, std::move(hosts), states);
+}
+
+void refresh_host_table(ClusterConfig& config) {
+  if (!config.spares.empty())
+    apply_host_table(config, fetch_current_hosts(config, config.hosts, kRefreshTimeout));
+}
+
 Result<ClusterConfig> load_current_config(const std::filesystem::path& directory) {
   auto config = load_client_config(directory);
-  if (!config || config->spares.empty()) return config;
-  std::vector<NodeId> endpoints = config->rig.list_nodes(Role::kVoter);
-  for (const NodeConfig& spare : config->spares) endpoints.push_back(spare.id);
-  const auto states = fetch_states(*config, endpoints, kRefreshTimeout);
-  // In any other directory the file belongs to a node, and is part of its backup.
-  if (config->profile == DirectoryProfile::kOperator && has_lost_assignment(*config, states)) {
-    remove_replacements_file(*config);
-    apply_host_table(*config, {});
-  }
-  apply_host_table(*config, merge_states(*config, states));
+  if (config) refresh_host_table(*config);
   return config;
 }
 

@@ -53,7 +53,13 @@ class MaintenanceClient {
 /// sink's hosts that answer have. That spare is then new to this host, and was not removed.
 [[nodiscard]] bool is_on_unknown_spare(const ClusterConfig& config, NodeId node);
 
-/// `load_client_config`, with the replacements that the voters' hosts and the spares know of.
+/// Merges `hosts` with the tables of the voters' hosts and the spares, and stores the result. In an
+/// operator's directory it first drops `hosts` if the cluster has lost one of its assignments.
+[[nodiscard]] HostTable fetch_current_hosts(const ClusterConfig& config, HostTable hosts,
+                                            Duration timeout);
+/// Applies the result of that to `config`, if it has spares.
+void refresh_host_table(ClusterConfig& config);
+/// `load_client_config`, and then `refresh_host_table`.
 [[nodiscard]] Result<ClusterConfig> load_current_config(const std::filesystem::path& directory);
 
 }  // namespace cuelock

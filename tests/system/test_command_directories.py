@@ -17,7 +17,6 @@ import pytest
 from harness import faults, media
 from harness.background import start_cuelock
 from harness.cluster import BINARY, COMMAND_TIMEOUT_S, Cluster, run_cuelock
-from harness.known_bugs import assert_bug_absent, expect_known_bug
 from harness.manual import list_blocks
 from harness.replacement import wait_for_maintenance_port
 from harness.waiting import wait_until
@@ -137,7 +136,6 @@ def has_assignment(hosts):
     return any("spare" in node for node in nodes)
 
 
-@expect_known_bug("restored-cluster-outdates-operator-cache")
 def test_nodes_omits_a_replacement_that_most_voters_lack(cluster_directory):
     hosts = generate_rig_with_outdated_cache(cluster_directory)
     with (
@@ -145,7 +143,20 @@ def test_nodes_omits_a_replacement_that_most_voters_lack(cluster_directory):
         start_cuelock(cluster_directory, "node", hosts / "control-2", "voter-1"),
     ):
         wait_until(lambda: is_listening("127.0.2.11") and is_listening("127.0.2.12"), "two voters")
-        assert_bug_absent(not has_assignment(hosts), "`nodes` lists the lost assignment")
+        wait_until(lambda: not has_assignment(hosts), "the removal of the assignment")
+
+
+def test_status_finds_a_voter_whose_replacement_was_lost(cluster_directory):
+    hosts = generate_rig_with_outdated_cache(cluster_directory)
+    (hosts / "operator/replacements.toml").write_text(ASSIGNMENT.replace("wall-b", "voter-0"))
+    with (
+        start_cuelock(cluster_directory, "node", hosts / "control-1", "voter-0"),
+        start_cuelock(cluster_directory, "node", hosts / "control-2", "voter-1"),
+    ):
+        wait_until(
+            lambda: run_unchecked(hosts / "operator", "status", "--node", "voter-0").stdout,
+            "the status of voter-0",
+        )
 
 
 def test_operator_forgets_a_replacement_that_most_voters_lack(cluster_directory):
@@ -154,7 +165,7 @@ def test_operator_forgets_a_replacement_that_most_voters_lack(cluster_directory)
     def is_assignment_kept():
         # It first asks the hosts for their assignments, and then fails without a sink.
         run_unchecked(hosts / "operator", "collect", cluster_directory / "copy")
-        return has_assignment(hosts)
+        return (hosts / "operator/replacements.toml").exists()
 
     with start_cuelock(cluster_directory, "node", hosts / "control-1", "voter-0"):
         wait_until(lambda: is_listening("127.0.2.11"), "voter-0")
