@@ -65,9 +65,20 @@ struct SinkOutage {
   bool ends_muted = false;
 };
 
+/// Whether the rig was off for so long that no show can have continued afterwards.
+bool is_overnight(const SinkOutage& outage, FrameRate frame_rate,
+                  const VerificationReport& report) {
+  constexpr Duration kMinOvernightDuration = 4h;
+  const auto& gaps = report.ticks.gaps;
+  const auto gap = std::ranges::find(gaps, outage.end_tick, &RecordingGap::next_tick);
+  return outage.end_tick - outage.start_tick >= frame_rate.count_frames(kMinOvernightDuration) ||
+         (gap != gaps.end() && gap->min_outage >= kMinOvernightDuration);
+}
+
 /// Reports an outage during a performance that a command started. One that nobody has ended also
 /// spans the planned restarts until the next start, so there the show must have continued.
-void check_outage(const SinkOutage& outage, const Verifier& verifier, VerificationReport& report) {
+void check_outage(const SinkOutage& outage, FrameRate frame_rate, const Verifier& verifier,
+                  VerificationReport& report) {
   const auto performance = std::ranges::find_if(
       report.performances, [&](const auto& other) { return other.contains(outage.start_tick); });
   const auto& selected = report.selected_performance;
@@ -77,7 +88,9 @@ void check_outage(const SinkOutage& outage, const Verifier& verifier, Verificati
   bool is_during_show =
       performance->end_index && std::ranges::count(report.performances, *performance->end_index,
                                                    &RecordedPerformance::start_index) == 0;
-  if (!is_during_show && !(outage.ends_muted && performance->end_index)) {
+  const bool is_planned =
+      outage.ends_muted && (performance->end_index || is_overnight(outage, frame_rate, report));
+  if (!is_during_show && !is_planned) {
     verifier.visit_requests([&](const verify::LoggedRequest& logged) {
       is_during_show |= logged.is_timed() && performance->contains(logged.position.index) &&
                         logged.stamped.received_frame >= outage.end_tick;
@@ -148,7 +161,8 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   }
 
   VerificationReport report = verifier.finish_report();
-  for (const SinkOutage& outage : outages) check_outage(outage, verifier, report);
+  for (const SinkOutage& outage : outages)
+    check_outage(outage, config.rig.frame_rate, verifier, report);
   if (*copy_frame) check_copy_end(**copy_frame, first_unread_tick, config.rig, report);
   if (options.observe_request) verifier.visit_requests(options.observe_request);
   for (const auto& message : frame_damage) {

@@ -379,6 +379,40 @@ TEST_F(InterruptedPerformance, FailsIfTheLastOneContinuesAfterARestartOfTheRig) 
   EXPECT_FALSE(passes_strictly());
 }
 
+/// The rig is off for `duration` before tick 133, and then runs a cue.
+class OvernightShutdown : public InterruptedPerformance {
+ protected:
+  void shut_down_rig(Duration duration) {
+    for (auto& [number, tick] : show.ticks) {
+      if (number >= 133) tick.presented_at += duration;
+    }
+    show.ticks.at(133).muted = true;
+    show.append_released_cue("line-check", 200, 135);
+  }
+};
+
+TEST_F(OvernightShutdown, PassesBeforeTheNextStart) {
+  shut_down_rig(4h);
+  EXPECT_TRUE(passes_strictly());
+}
+
+TEST_F(OvernightShutdown, FailsIfItIsShorterThanFourHours) {
+  shut_down_rig(4h - 1min);
+  EXPECT_FALSE(passes_strictly());
+}
+
+TEST_F(OvernightShutdown, FailsIfOnlyTheSinkWasDown) {
+  shut_down_rig(4h);
+  show.ticks.at(133).muted = false;
+  EXPECT_FALSE(passes_strictly());
+}
+
+TEST_F(OvernightShutdown, FailsIfThePerformanceIsEndedAfterIt) {
+  shut_down_rig(4h);
+  show.append_transport("end", {.verb = TransportVerb::kEndPerformance}, 138);
+  EXPECT_FALSE(passes_strictly());
+}
+
 TEST_F(InterruptedPerformance, FailsIfTheClockStoodStill) {
   show.append_released_cue("later", 200, 135);
   show.sink_runs[133] = SinkMarker::kKept;
