@@ -44,6 +44,18 @@ struct Press {
     return result;
   }
   [[nodiscard]] const std::string& get_console() const { return logged->stamped.request.console; }
+  [[nodiscard]] bool has_generated_id() const {
+    const auto& id = logged->stamped.request.request_id;
+    return id.starts_with("osc-") || id.starts_with("msc-") || id.starts_with("http-");
+  }
+  /// Whether it has fired a cue that follows the cue `number` in its list.
+  [[nodiscard]] bool fires_later_cue(const std::string& number, const Show& show) const {
+    if (!fires_cue(operation.verb)) return false;
+    const auto& cues = std::ranges::find(show.lists, operation.list, &CueList::name)->cues;
+    const auto fired =
+        std::ranges::find(cues, logged->get_operations()[index].cue_number, &ShowCue::number);
+    return fired != cues.end() && std::ranges::find(cues, number, &ShowCue::number) < fired;
+  }
   [[nodiscard]] bool is_go() const {
     return uses_list(operation.verb) && operation.verb != TransportVerb::kSetPlayhead &&
            operation.verb != TransportVerb::kStopCue;
@@ -152,7 +164,7 @@ class DuplicateRules {
         const auto& console = presses[index].get_console();
         if (are_grouped(show, console, console))
           last_original_indexes_[console] = logged.position.index;
-        if (are_grouped(show, console, console)) undo_gos(presses[index]);
+        if (are_grouped(show, console, console)) undo_gos(presses[index], show);
         original = &originals_.emplace_back(Original{
             presses[index],
             logged.get_operations().empty() ? "" : logged.get_operations()[index].cue_number,
@@ -170,6 +182,8 @@ class DuplicateRules {
     const LoggedRequest* logged = nullptr;
     /// An unnumbered GO of that console may now mean another cue.
     bool requires_number = false;
+    /// Every undoing command of that console has fired a later cue of the GO's list.
+    bool is_forward = true;
   };
   struct Original {
     Press press;
@@ -180,16 +194,19 @@ class DuplicateRules {
     /// The first press of each console that it stands for.
     std::map<std::string, Press> presses;
 
-    /// A copy that arrived before its console's Stop was merely delayed.
+    /// A copy that arrived before its console's Stop was merely delayed. So was a possible retry
+    /// behind its console's GOs of later cues.
     [[nodiscard]] const Undo* find_undo(const Press& copy) const {
       const auto undo = undos.find(copy.get_console());
+      if (undo != undos.end() && undo->second.is_forward && !copy.has_generated_id())
+        return nullptr;
       const bool is_earlier = undo != undos.end() && undo->second.logged->stamped.received_frame <=
                                                          copy.logged->stamped.received_frame;
       return is_earlier ? &undo->second : nullptr;
     }
   };
 
-  void undo_gos(const Press& press) {
+  void undo_gos(const Press& press, const Show& show) {
     using enum TransportVerb;
     const auto verb = press.operation.verb;
     const auto [surfaces, layers] = press.collect_clip_layers();
@@ -211,6 +228,8 @@ class DuplicateRules {
         continue;
       auto& undo = go.undos.try_emplace(press.get_console(), Undo{press.logged}).first->second;
       if (uses_playhead) undo.requires_number = true;
+      if (!uses_playhead || !press.fires_later_cue(go.resolved_cue_number, show))
+        undo.is_forward = false;
     }
   }
 

@@ -21,6 +21,14 @@ std::uint64_t compute_copy_key(std::uint64_t content_hash, const std::string& co
   return hash_bytes(console, content_hash);
 }
 
+/// Whether `number` follows `other_number` in `list_name`, which must be a list of `show`.
+bool is_later_cue(const LoadedShow& show, const std::string& list_name, const std::string& number,
+                  const std::string& other_number) {
+  const auto& list = *show.find_list(list_name);
+  const auto other_index = show.find_cue(list, other_number);
+  return other_index && show.find_cue(list, number) > other_index;
+}
+
 }  // namespace
 
 bool can_be_retried(const Request& request) {
@@ -78,7 +86,8 @@ std::vector<GoFilter::RecentOperation> GoFilter::list_operations(const StampedRe
     }
     added.content_hash = compute_fingerprint(content);
     added.senders = {{request.console, stamped.received_frame, stamped.requested_frame,
-                      !cue_number.empty(), parse_broadcast_id(request.request_id)}};
+                      !cue_number.empty(), parse_broadcast_id(request.request_id),
+                      can_be_retried(request)}};
     operations.push_back(std::move(added));
   }
   return operations;
@@ -236,8 +245,8 @@ bool GoFilter::is_ambiguous(const RecentOperation& operation) const {
 
 const GoFilter::Undo* GoFilter::find_undo(const RecentOperation& original, const Sender& copy) {
   const auto undo = std::ranges::find(original.undos, copy.console, &Undo::console);
-  return undo != original.undos.end() && undo->received_frame <= copy.received_frame ? &*undo
-                                                                                     : nullptr;
+  if (undo == original.undos.end() || (undo->is_forward && copy.may_be_retry)) return nullptr;
+  return undo->received_frame <= copy.received_frame ? &*undo : nullptr;
 }
 
 bool GoFilter::is_undone(const RecentOperation& operation, const Match& match,
@@ -290,7 +299,7 @@ void GoFilter::expect_copies(const RecentOperation& operation, std::size_t opera
   }
 }
 
-void GoFilter::mark_undone_gos(const RecentOperation& operation) {
+void GoFilter::mark_undone_gos(const RecentOperation& operation, const LoadedShow& show) {
   using enum TransportVerb;
   const auto verb = operation.verb;
   const auto& console = operation.senders.front().console;
@@ -304,13 +313,16 @@ void GoFilter::mark_undone_gos(const RecentOperation& operation) {
     if (!(verb == kStop || is_panic(verb) || uses_playhead || replaces_clip) ||
         !fires_cue(go.verb) || std::ranges::count(go.senders, console, &Sender::console) > 0)
       continue;
+    const bool is_forward = uses_playhead && fires_cue(verb) &&
+                            is_later_cue(show, go.list, operation.cue_number, go.cue_number);
     const auto previous = std::ranges::find(go.undos, console, &Undo::console);
     if (previous == go.undos.end()) {
-      go.undos.push_back(
-          {console, operation.index, operation.senders.front().received_frame, !uses_playhead});
-    } else if (uses_playhead) {
-      previous->permits_unnumbered = false;
+      go.undos.push_back({console, operation.index, operation.senders.front().received_frame,
+                          !uses_playhead, is_forward});
+      continue;
     }
+    if (uses_playhead) previous->permits_unnumbered = false;
+    if (!is_forward) previous->is_forward = false;
   }
 }
 
@@ -340,17 +352,18 @@ void GoFilter::add_original(LogIndex index, const StampedRequest& stamped, const
     const auto verb = operations[offset].verb;
     is_last_original_panic_ = is_panic(verb);
     operations[offset].index = index;
+    if (stamped.resolution)
+      operations[offset].cue_number = stamped.resolution->operations.at(offset).cue_number;
     if (is_grouped) {
       last_original_indexes_[stamped.request.console] = index;
-      mark_undone_gos(operations[offset]);
+      mark_undone_gos(operations[offset], show);
     }
     if (verb == TransportVerb::kActions) {
       expect_copies(operations[offset], offset, show);
       continue;
     }
     auto& recent = get_recent(verb);
-    auto& added = recent.emplace_back(std::move(operations[offset]));
-    if (stamped.resolution) added.cue_number = stamped.resolution->operations.at(offset).cue_number;
+    recent.push_back(std::move(operations[offset]));
     const auto oldest_frame = stamped.received_frame - frame_rate_.count_frames(kRetentionTime);
     while (recent.size() > kMaxRecentCount ||
            recent.front().senders.front().received_frame < oldest_frame)

@@ -45,6 +45,7 @@ class GoFilter {
     ShowFrame requested_frame;
     bool names_cue = false;
     BroadcastSource broadcast;
+    bool may_be_retry = false;
   };
   /// A console's new command that undid a GO which that console had not copied yet.
   struct Undo {
@@ -54,6 +55,9 @@ class GoFilter {
     /// False once the console has used the GO's playhead, or the GO's console has copied this
     /// command. A GO without a cue number may then mean another cue.
     bool permits_unnumbered = false;
+    /// The console has undone the GO only by firing later cues of its list. A list runs forward, so
+    /// a copy that may be a retry then counts as overtaken by those, and not as following them.
+    bool is_forward = false;
   };
   struct RecentOperation {
     LogIndex index;
@@ -105,7 +109,7 @@ class GoFilter {
   void add_senders(const std::vector<RecentOperation>& operations, const Matches& matches);
   void expect_copies(const RecentOperation& operation, std::size_t operation_index,
                      const LoadedShow& show);
-  void mark_undone_gos(const RecentOperation& operation);
+  void mark_undone_gos(const RecentOperation& operation, const LoadedShow& show);
   void forget_outdated_panics(const StampedRequest& stamped);
 
   FrameRate frame_rate_;

@@ -397,16 +397,14 @@ TEST_F(KnownBugConsoleGroupTest, DenseSequenceRecoversFromOneLostMessage) {
                           kJournalPath);
 }
 
-TEST_F(KnownBugConsoleGroupTest, CopyThatItsConsolesNextGoOvertookDoesNotFire) {
+TEST_F(ConsoleGroupTest, CopyThatItsConsolesNextGoOvertookDoesNotFire) {
   load_list(make_list(4));
   ASSERT_THAT(send_request(make_transport(kGo, "1", "main")), is_acknowledged());
   ASSERT_THAT(send_request(make_transport(kGo, "2", "backup")), is_acknowledged());
   send_request(make_transport(kGo, "1", "backup"));
   send_request(make_transport(kGo, "2", "main"));
   advance_time(200ms);
-  constexpr auto kJournalPath = "journal/bugs/overtaken-copy-fires-again.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(compute_playback().cue_numbers.size(), 2) << kJournalPath,
-                          kJournalPath);
+  EXPECT_THAT(compute_playback().cue_numbers, testing::ElementsAre("1", "2"));
 }
 
 TEST_F(KnownBugConsoleGroupTest, CopyWhoseTimeTagHasPassedRunsOnce) {
