@@ -60,12 +60,13 @@ struct Press {
     return uses_list(operation.verb) && operation.verb != TransportVerb::kSetPlayhead &&
            operation.verb != TransportVerb::kStopCue;
   }
+  [[nodiscard]] std::optional<ShowFrame> get_at_frame() const {
+    return logged->stamped.request.at_frame;
+  }
+  /// Ignores `at_frame`.
   [[nodiscard]] bool has_same_command(const Press& other) const {
-    const auto& request = logged->stamped.request;
-    const auto& other_request = other.logged->stamped.request;
     if (operation.verb == TransportVerb::kActions &&
-        (request.at_frame != other_request.at_frame ||
-         request.delay_frames != other_request.delay_frames))
+        logged->stamped.request.delay_frames != other.logged->stamped.request.delay_frames)
       return false;
     return operation.verb == other.operation.verb && operation.list == other.operation.list &&
            operation.actions == other.operation.actions &&
@@ -106,7 +107,8 @@ std::vector<Press> list_presses(const LoggedRequest& logged, const Show& show) {
 
 class DuplicateRules {
  public:
-  explicit DuplicateRules(FrameRate frame_rate) : frame_rate_(frame_rate) {}
+  explicit DuplicateRules(const Rig& rig)
+      : frame_rate_(rig.frame_rate), lead_frames_(rig.lead_frames) {}
 
   /// `logged` was either accepted or refused as a duplicate when it was stamped.
   void check_request(const LoggedRequest& logged, const Show& show) {
@@ -277,6 +279,19 @@ class DuplicateRules {
            frame_rate_.count_frames(window);
   }
 
+  /// Whether only one of the two has an `at_frame`, which was due when the other arrived.
+  [[nodiscard]] bool is_dropped_time_tag(const Press& original, const Press& copy) const {
+    const auto original_frame = original.get_at_frame();
+    const auto copy_frame = copy.get_at_frame();
+    if (copy_frame) {
+      return !original_frame &&
+             *copy_frame <= original.logged->stamped.received_frame + lead_frames_;
+    }
+    const auto arrival = copy.logged->stamped.received_frame;
+    return original_frame && *original_frame <= arrival + lead_frames_ &&
+           *original_frame >= arrival - frame_rate_.count_frames(kGroupWindow);
+  }
+
   Original* find_original(const Press& press, const Show& show,
                           const std::vector<Original*>& excluded) {
     const auto& number = press.operation.cue_number;
@@ -301,8 +316,17 @@ class DuplicateRules {
              (number.empty() || number == original.resolved_cue_number) &&
              are_grouped(show, original.press.get_console(), press.get_console());
     };
-    const std::array<std::function<bool(const Original&)>, 3> rules{
-        [&](const Original& original) { return is_copy(original, kGroupWindow); },
+    const auto has_same_timing = [&](const Original& original) {
+      return !has_actions || original.press.get_at_frame() == press.get_at_frame();
+    };
+    const std::array<std::function<bool(const Original&)>, 4> rules{
+        [&](const Original& original) {
+          return has_same_timing(original) && is_copy(original, kGroupWindow);
+        },
+        [&](const Original& original) {
+          return has_actions && is_dropped_time_tag(original.press, press) &&
+                 is_copy(original, kGroupWindow);
+        },
         [&](const Original& original) {
           const auto own = original.presses.find(press.get_console());
           return own != original.presses.end() && press.operation.verb == TransportVerb::kGo &&
@@ -317,16 +341,19 @@ class DuplicateRules {
           return !is_panic(press.operation.verb) && failure_frame != ShowFrame() &&
                  std::abs(original.press.logged->stamped.received_frame - failure_frame) <=
                      frame_rate_.count_frames(kGroupWindow) &&
-                 is_copy(original, kGroupRetryWindow);
+                 has_same_timing(original) && is_copy(original, kGroupRetryWindow);
         }};
+    const auto get_rank = [](const Original& original) {
+      return std::pair(original.press.get_at_frame(),
+                       original.press.logged->stamped.received_frame);
+    };
     for (const auto& rule : rules) {
       Original* found = nullptr;
       for (auto& original : originals_) {
         if (!original.press.has_same_command(press) || !rule(original) ||
             std::ranges::count(excluded, &original) > 0)
           continue;
-        if (found == nullptr || (has_actions && original.press.logged->stamped.received_frame <
-                                                    found->press.logged->stamped.received_frame))
+        if (found == nullptr || (has_actions && get_rank(original) < get_rank(*found)))
           found = &original;
       }
       if (found != nullptr) return found;
@@ -347,6 +374,7 @@ class DuplicateRules {
   }
 
   FrameRate frame_rate_;
+  std::int64_t lead_frames_;
   std::list<Original> originals_;
   std::map<std::string, LogIndex> last_original_indexes_;
   bool is_last_original_panic_ = false;
@@ -355,8 +383,8 @@ class DuplicateRules {
 }  // namespace
 
 void check_duplicate_gos(const verify::LogInterpreter& interpreter,
-                         const std::map<LogIndex, Show>& shows, FrameRate frame_rate) {
-  DuplicateRules rules(frame_rate);
+                         const std::map<LogIndex, Show>& shows, const Rig& rig) {
+  DuplicateRules rules(rig);
   for (const auto& [index, logged] : interpreter.get_requests()) {
     const bool was_accepted = !logged.refused || logged.refusal_index != LogIndex();
     if (!logged.stamped.request.request_id.empty() &&

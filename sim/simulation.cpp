@@ -99,7 +99,7 @@ void Simulation::check_show_control() {
     resolutions.check_status(status.show.value());
     FaderChecker::check_status(interpreter, status);
   }
-  check_duplicate_gos(interpreter, resolutions.get_shows(), cluster_.get_rig().frame_rate);
+  check_duplicate_gos(interpreter, resolutions.get_shows(), cluster_.get_rig());
   press_checker_.check_log(interpreter, resolutions.get_shows());
   check_queued_gos(interpreter, cluster_.get_rig().frame_rate);
   fader_checker_.check_log(interpreter);

@@ -15,18 +15,24 @@ void ActionCopyTable::add_copy(const ExpectedCopy& copy) {
 }
 
 std::optional<ActionCopyTable::ExpectedCopy> ActionCopyTable::find_copy(
-    std::uint64_t key, LogIndex after, ShowFrame first_frame, ShowFrame last_frame,
-    std::span<const ExpectedCopy> excluded) const {
-  for (auto copy = copies_.lower_bound({key, first_frame});
-       copy != copies_.end() && copy->key == key && copy->received_frame <= last_frame; ++copy) {
-    if (copy->index > after && std::ranges::count(excluded, *copy) == 0) return *copy;
+    const Query& query, LogIndex after, std::span<const ExpectedCopy> excluded) const {
+  const auto last = std::tie(query.key, query.last_at_frame, query.last_received_frame);
+  for (auto copy =
+           copies_.lower_bound({query.key, query.first_at_frame, query.first_received_frame});
+       copy != copies_.end() && std::tie(copy->key, copy->at_frame, copy->received_frame) <= last;
+       ++copy) {
+    if (copy->index > after && copy->received_frame >= query.first_received_frame &&
+        copy->received_frame <= query.last_received_frame &&
+        std::ranges::count(excluded, *copy) == 0)
+      return *copy;
   }
   return std::nullopt;
 }
 
-void ActionCopyTable::remove_copies(std::uint64_t key) {
-  auto copy = copies_.lower_bound({key, ShowFrame(INT64_MIN)});
-  while (copy != copies_.end() && copy->key == key) copy = copies_.erase(copy);
+void ActionCopyTable::remove_copies(std::uint64_t key, ShowFrame last_at_frame) {
+  auto copy = copies_.lower_bound({key, std::nullopt, ShowFrame(INT64_MIN)});
+  while (copy != copies_.end() && copy->key == key && copy->at_frame <= last_at_frame)
+    copy = copies_.erase(copy);
 }
 
 void ActionCopyTable::remove_original(LogIndex index) {

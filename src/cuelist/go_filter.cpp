@@ -80,10 +80,8 @@ std::vector<GoFilter::RecentOperation> GoFilter::list_operations(const StampedRe
         add_layers(step.actions);
     }
     Request content{.command = TransportCommand{{std::move(operation)}}};
-    if (verb == kActions) {
-      content.at_frame = request.at_frame;
-      content.delay_frames = request.delay_frames;
-    }
+    if (verb == kActions) content.delay_frames = request.delay_frames;
+    added.at_frame = request.at_frame;
     added.content_hash = compute_fingerprint(content);
     added.senders = {{request.console, stamped.received_frame, stamped.requested_frame,
                       !cue_number.empty(), parse_broadcast_id(request.request_id),
@@ -156,16 +154,29 @@ std::optional<GoFilter::Match> GoFilter::match_actions(const RecentOperation& op
   for (const auto& match : earlier_matches) {
     if (match) excluded.push_back(match->action_copy);
   }
-  const auto frame = operation.senders.front().received_frame;
-  const auto key = compute_copy_key(operation.content_hash, operation.senders.front().console);
-  const auto after = get_last_original_index(operation.senders.front().console);
+  const auto& sender = operation.senders.front();
+  const auto frame = sender.received_frame;
+  const auto key = compute_copy_key(operation.content_hash, sender.console);
+  const auto after = get_last_original_index(sender.console);
+  const auto find_copy = [&](const ActionCopyTable::Query& query) {
+    return action_copies_.find_copy(query, after, excluded);
+  };
   const auto window = frame_rate_.count_frames(kBackupWindow);
-  auto copy = action_copies_.find_copy(key, after, frame - window, frame + window, excluded);
+  const auto at_frame = operation.at_frame;
+  auto copy = find_copy({key, at_frame, at_frame, frame - window, frame + window});
+  // The OSC server drops a time tag that is due within the lead, so the later of two equal bundles
+  // may be immediate. Either can be logged first.
+  if (!copy && at_frame) {
+    copy = find_copy(
+        {key, {}, {}, std::max(frame - window, *at_frame - lead_frames_), frame + window});
+  } else if (!copy) {
+    copy = find_copy({key, frame - window, frame + lead_frames_, frame - window, frame + window});
+  }
   if (!copy && voter_failure_frame != ShowFrame()) {
     const auto retry_window = frame_rate_.count_frames(kRetriedCopyWindow);
-    copy = action_copies_.find_copy(
-        key, after, std::max(frame - retry_window, voter_failure_frame - window),
-        std::min(frame + retry_window, voter_failure_frame + window), excluded);
+    copy = find_copy({key, at_frame, at_frame,
+                      std::max(frame - retry_window, voter_failure_frame - window),
+                      std::min(frame + retry_window, voter_failure_frame + window)});
   }
   if (!copy) return std::nullopt;
   return Match{.original_index = copy->index, .action_copy = *copy};
@@ -291,10 +302,11 @@ void GoFilter::expect_copies(const RecentOperation& operation, std::size_t opera
   const auto* group = show.find_console_group(sender.console);
   if (group == nullptr) return;
   // Any that are left precede this original, and would only lengthen the next search.
-  action_copies_.remove_copies(compute_copy_key(operation.content_hash, sender.console));
+  action_copies_.remove_copies(compute_copy_key(operation.content_hash, sender.console),
+                               sender.requested_frame);
   for (const auto& console : group->consoles) {
     if (console == sender.console) continue;
-    action_copies_.add_copy({compute_copy_key(operation.content_hash, console),
+    action_copies_.add_copy({compute_copy_key(operation.content_hash, console), operation.at_frame,
                              sender.received_frame, operation.index, operation_index});
   }
 }

@@ -26,7 +26,7 @@ class GoFilter {
     std::string undone_cue_number;
   };
 
-  explicit GoFilter(FrameRate frame_rate) : frame_rate_(frame_rate) {}
+  explicit GoFilter(const Rig& rig) : frame_rate_(rig.frame_rate), lead_frames_(rig.lead_frames) {}
 
   /// `voter_failure_frame` is the start of the last outage of a voter, or 0. An attempt that the
   /// voter lost then may return as a late retry.
@@ -62,7 +62,7 @@ class GoFilter {
   struct RecentOperation {
     LogIndex index;
     TransportVerb verb = TransportVerb::kGo;
-    /// Of the verb, the list, the name of a performance, and the actions and their timing.
+    /// Of the verb, the list, the name of a performance, and the actions and their delay.
     std::uint64_t content_hash = 0;
     std::string cue_number;
     /// That of the original, then the first duplicate of each other console or broadcast source.
@@ -73,6 +73,7 @@ class GoFilter {
     std::bitset<kLayerCount> layers;
     /// Of a GO. The first of each console.
     std::vector<Undo> undos;
+    std::optional<ShowFrame> at_frame;
   };
   struct Match {
     LogIndex original_index;
@@ -113,6 +114,7 @@ class GoFilter {
   void forget_outdated_panics(const StampedRequest& stamped);
 
   FrameRate frame_rate_;
+  std::int64_t lead_frames_;
   /// By grouped console, its last request with an operation that was no copy. Refusing its later
   /// command as a copy of an earlier one would reverse their order.
   std::map<std::string, LogIndex> last_original_indexes_;

@@ -53,7 +53,7 @@ LedgerState::LedgerState(const Rig& rig)
       levels(rig),
       epochs(rig.surfaces.size()),
       media_switches{{LogIndex(), get_initial_media(rig)}},
-      go_filter(rig.frame_rate) {}
+      go_filter(rig) {}
 
 std::int64_t LedgerState::find_first_scope(ShowFrame frame) const {
   return std::lower_bound(scope_end_frames.begin(), scope_end_frames.end() - 1, frame) -

@@ -407,18 +407,17 @@ TEST_F(ConsoleGroupTest, CopyThatItsConsolesNextGoOvertookDoesNotFire) {
   EXPECT_THAT(compute_playback().cue_numbers, testing::ElementsAre("1", "2"));
 }
 
-TEST_F(KnownBugConsoleGroupTest, CopyWhoseTimeTagHasPassedRunsOnce) {
+TEST_F(ConsoleGroupTest, CopyWhoseTimeTagHasPassedRunsOnce) {
   load_list(make_list(1));
   auto request = make_cue();
   request.console = "main";
   request.at_frame = last_tick_ + 4;
   send_request(request);
+  advance_time(20ms);
   // The OSC server drops a time tag that is within the lead.
   send_command(request.command, "backup");
   advance_time(200ms);
-  constexpr auto kJournalPath = "journal/bugs/grouped-time-tags-run-twice.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(presented_record_.cue_sequence, 1) << kJournalPath,
-                          kJournalPath);
+  EXPECT_EQ(presented_record_.cue_sequence, 1);
 }
 
 TEST_F(KnownBugConsoleGroupTest, RetryAfterATimeoutOnALongStalledVoterFiresOnce) {
