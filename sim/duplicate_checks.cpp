@@ -3,6 +3,7 @@
 #include <bitset>
 #include <functional>
 #include <list>
+#include <set>
 
 #include "sim/observer.h"
 
@@ -73,6 +74,29 @@ struct Press {
            operation.performance_name == other.operation.performance_name;
   }
 };
+
+/// A surface, a layer, and what an action sets on it.
+using Target = std::tuple<SurfaceId, std::size_t, std::string_view>;
+
+std::vector<Target> list_targets(const Press& press) {
+  using enum ActionType;
+  static const std::map<ActionType, std::vector<std::string_view>> kProperties{
+      {kPlay, {"clip", "position", "paused", "opacity"}},
+      {kStop, {"clip", "position", "paused", "opacity"}},
+      {kPause, {"paused"}},
+      {kResume, {"paused"}},
+      {kSeek, {"position"}},
+      {kFade, {"opacity"}},
+      {kLevel, {"level"}}};
+  std::vector<Target> targets;
+  for (const auto& action : press.operation.actions) {
+    for (const auto surface : action.surfaces.to_vector()) {
+      for (const auto property : kProperties.at(action.type))
+        targets.emplace_back(surface, action.layer, property);
+    }
+  }
+  return targets;
+}
 
 /// Empty if `show` lacks a list or cue of the request.
 std::vector<Press> list_presses(const LoggedRequest& logged, const Show& show) {
@@ -161,6 +185,9 @@ class DuplicateRules {
     }
     for (std::size_t index = 0; index < presses.size(); ++index) {
       auto* original = matches[index];
+      if (!is_refused &&
+          are_grouped(show, presses[index].get_console(), presses[index].get_console()))
+        record_run(presses[index], original == nullptr);
       if (original == nullptr && !is_refused) {
         const auto verb = presses[index].operation.verb;
         const auto& console = presses[index].get_console();
@@ -187,6 +214,10 @@ class DuplicateRules {
     /// Every undoing command of that console has fired a later cue of the GO's list.
     bool is_forward = true;
   };
+  struct Write {
+    LogIndex index;
+    ShowFrame frame;
+  };
   struct Original {
     Press press;
     std::string resolved_cue_number;
@@ -195,6 +226,8 @@ class DuplicateRules {
     std::map<std::string, Undo> undos;
     /// The first press of each console that it stands for.
     std::map<std::string, Press> presses;
+    /// Of actions: the consoles that have since run equal ones as new.
+    std::set<std::string> replacing_consoles;
 
     /// A copy that arrived before its console's Stop was merely delayed. So was a possible retry
     /// behind its console's GOs of later cues.
@@ -207,6 +240,44 @@ class DuplicateRules {
       return is_earlier ? &undo->second : nullptr;
     }
   };
+
+  /// `press`, of a grouped console, was accepted.
+  void record_run(const Press& press, bool is_new) {
+    const auto& logged = *press.logged;
+    const auto& console = press.get_console();
+    if (press.operation.verb != TransportVerb::kActions) {
+      last_command_indexes_[console] = logged.position.index;
+      return;
+    }
+    const bool runs_soon = std::abs(logged.first_assigned_frame - logged.stamped.received_frame) <=
+                           frame_rate_.count_frames(kGroupWindow);
+    for (const auto& target : list_targets(press)) {
+      std::erase_if(writes_[target], [&](const auto& entry) {
+        return runs_soon && entry.first != console &&
+               entry.second.frame <= logged.first_assigned_frame;
+      });
+      auto& write = writes_[target][console];
+      write = {logged.position.index, std::max(write.frame, logged.first_assigned_frame)};
+    }
+    for (auto& original : originals_) {
+      if (is_new && original.press.has_same_command(press) &&
+          original.press.get_at_frame() <= logged.stamped.requested_frame)
+        original.replacing_consoles.insert(console);
+    }
+  }
+
+  /// Whether the console of `copy` has run something after `original` that `copy` must follow.
+  [[nodiscard]] bool are_actions_undone(const Original& original, const Press& copy) {
+    const auto index = original.press.logged->position.index;
+    const auto& console = copy.get_console();
+    return original.replacing_consoles.contains(console) ||
+           last_command_indexes_[console] >= index ||
+           std::ranges::any_of(list_targets(copy), [&](const Target& target) {
+             const auto write = writes_[target].find(console);
+             return write != writes_[target].end() && write->second.index >= index &&
+                    write->second.frame >= copy.get_at_frame();
+           });
+  }
 
   void undo_gos(const Press& press, const Show& show) {
     using enum TransportVerb;
@@ -299,7 +370,7 @@ class DuplicateRules {
     const auto is_copy = [&](const Original& original, Duration window) {
       if (!number.empty() && original.find_undo(press) != nullptr) return false;
       if (const auto last = last_original_indexes_.find(press.get_console());
-          !press.is_go() && last != last_original_indexes_.end() &&
+          !press.is_go() && !has_actions && last != last_original_indexes_.end() &&
           original.press.logged->position.index < last->second)
         return false;
       // The copies of actions are expected from the group that the first console had then.
@@ -307,7 +378,8 @@ class DuplicateRules {
         return !original.presses.contains(press.get_console()) &&
                is_within(original.press, press, window) &&
                are_grouped(show, press.get_console(), press.get_console()) &&
-               are_grouped(*original.show, original.press.get_console(), press.get_console());
+               are_grouped(*original.show, original.press.get_console(), press.get_console()) &&
+               !are_actions_undone(original, press);
       }
       return !original.presses.contains(press.get_console()) &&
              is_within(original.press, press, window) &&
@@ -377,6 +449,11 @@ class DuplicateRules {
   std::int64_t lead_frames_;
   std::list<Original> originals_;
   std::map<std::string, LogIndex> last_original_indexes_;
+  /// By console: its last accepted request with another verb than kActions.
+  std::map<std::string, LogIndex> last_command_indexes_;
+  /// By console: its last write, and the latest frame of any, unless another console has replaced
+  /// it.
+  std::map<Target, std::map<std::string, Write>> writes_;
   bool is_last_original_panic_ = false;
 };
 

@@ -83,6 +83,7 @@ std::vector<GoFilter::RecentOperation> GoFilter::list_operations(const StampedRe
     if (verb == kActions) content.delay_frames = request.delay_frames;
     added.at_frame = request.at_frame;
     added.content_hash = compute_fingerprint(content);
+    added.actions = std::move(std::get<TransportCommand>(content.command).operations[0].actions);
     added.senders = {{request.console, stamped.received_frame, stamped.requested_frame,
                       !cue_number.empty(), parse_broadcast_id(request.request_id),
                       can_be_retried(request)}};
@@ -157,7 +158,7 @@ std::optional<GoFilter::Match> GoFilter::match_actions(const RecentOperation& op
   const auto& sender = operation.senders.front();
   const auto frame = sender.received_frame;
   const auto key = compute_copy_key(operation.content_hash, sender.console);
-  const auto after = get_last_original_index(sender.console);
+  const auto after = find_last_conflict(operation);
   const auto find_copy = [&](const ActionCopyTable::Query& query) {
     return action_copies_.find_copy(query, after, excluded);
   };
@@ -242,6 +243,14 @@ LogIndex GoFilter::get_last_original_index(const std::string& console) const {
   return found == last_original_indexes_.end() ? LogIndex() : found->second;
 }
 
+LogIndex GoFilter::find_last_conflict(const RecentOperation& operation) const {
+  const auto found = console_writes_.find(operation.senders.front().console);
+  if (found == console_writes_.end()) return {};
+  const auto& [last_command_index, actions] = found->second;
+  return std::max(last_command_index,
+                  actions.find_last_write(operation.actions, operation.at_frame));
+}
+
 bool GoFilter::is_ambiguous(const RecentOperation& operation) const {
   const auto coincides = [&](const Sender& other) {
     return is_within(operation.senders.front().received_frame, other.received_frame,
@@ -301,13 +310,29 @@ void GoFilter::expect_copies(const RecentOperation& operation, std::size_t opera
   const auto& sender = operation.senders.front();
   const auto* group = show.find_console_group(sender.console);
   if (group == nullptr) return;
-  // Any that are left precede this original, and would only lengthen the next search.
+  // This original replaces any equal copy that is overdue.
   action_copies_.remove_copies(compute_copy_key(operation.content_hash, sender.console),
                                sender.requested_frame);
   for (const auto& console : group->consoles) {
     if (console == sender.console) continue;
     action_copies_.add_copy({compute_copy_key(operation.content_hash, console), operation.at_frame,
                              sender.received_frame, operation.index, operation_index});
+  }
+}
+
+void GoFilter::record_writes(const RecentOperation& operation, LogIndex index,
+                             ShowFrame assigned_frame) {
+  const auto& sender = operation.senders.front();
+  auto& own = console_writes_[sender.console];
+  if (operation.verb != TransportVerb::kActions) {
+    own.last_command_index = index;
+    return;
+  }
+  own.actions.add_writes(operation.actions, index, assigned_frame);
+  // Actions that are scheduled far ahead leave the other consoles' writes visible until then.
+  if (!is_within(assigned_frame, sender.received_frame, kBackupWindow)) return;
+  for (auto& [console, other] : console_writes_) {
+    if (console != sender.console) other.actions.remove_writes(operation.actions, assigned_frame);
   }
 }
 
@@ -360,6 +385,8 @@ void GoFilter::add_original(LogIndex index, const StampedRequest& stamped, const
   forget_outdated_panics(stamped);
   const bool is_grouped = show.find_console_group(stamped.request.console) != nullptr;
   for (std::size_t offset = 0; offset < operations.size(); ++offset) {
+    // A copy in an accepted request runs too.
+    if (is_grouped) record_writes(operations[offset], index, stamped.assigned_frame);
     if (matches[offset]) continue;
     const auto verb = operations[offset].verb;
     is_last_original_panic_ = is_panic(verb);

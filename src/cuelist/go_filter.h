@@ -5,6 +5,7 @@
 #include <map>
 
 #include "cuelist/action_copy_table.h"
+#include "cuelist/action_write_table.h"
 #include "cuelist/loaded_show.h"
 #include "model/broadcast_id.h"
 #include "model/operation.h"
@@ -74,6 +75,14 @@ class GoFilter {
     /// Of a GO. The first of each console.
     std::vector<Undo> undos;
     std::optional<ShowFrame> at_frame;
+    std::vector<Action> actions;
+  };
+  /// What a grouped console has run. Refusing its actions as the copy of an earlier entry that this
+  /// has undone would reverse their order.
+  struct ConsoleWrites {
+    /// Its last request with another verb than kActions, which may undo any action.
+    LogIndex last_command_index;
+    ActionWriteTable actions;
   };
   struct Match {
     LogIndex original_index;
@@ -102,6 +111,8 @@ class GoFilter {
                                          const LoadedShow& show,
                                          ShowFrame voter_failure_frame) const;
   [[nodiscard]] LogIndex get_last_original_index(const std::string& console) const;
+  /// The console of `operation` has not undone the equal actions of any entry after this one.
+  [[nodiscard]] LogIndex find_last_conflict(const RecentOperation& operation) const;
   [[nodiscard]] bool is_ambiguous(const RecentOperation& operation) const;
   /// Null unless the console of `copy` has undone `original`, and has sent `copy` after that.
   [[nodiscard]] static const Undo* find_undo(const RecentOperation& original, const Sender& copy);
@@ -110,6 +121,7 @@ class GoFilter {
   void add_senders(const std::vector<RecentOperation>& operations, const Matches& matches);
   void expect_copies(const RecentOperation& operation, std::size_t operation_index,
                      const LoadedShow& show);
+  void record_writes(const RecentOperation& operation, LogIndex index, ShowFrame assigned_frame);
   void mark_undone_gos(const RecentOperation& operation, const LoadedShow& show);
   void forget_outdated_panics(const StampedRequest& stamped);
 
@@ -118,6 +130,7 @@ class GoFilter {
   /// By grouped console, its last request with an operation that was no copy. Refusing its later
   /// command as a copy of an earlier one would reverse their order.
   std::map<std::string, LogIndex> last_original_indexes_;
+  std::map<std::string, ConsoleWrites> console_writes_;
   ActionCopyTable action_copies_;
   /// GOs and panics have their own queues, so that other commands cannot evict them.
   std::deque<RecentOperation> recent_gos_;

@@ -88,6 +88,7 @@ void LogInterpreter::apply_entries(LogIndex last_index) {
 
 void LogInterpreter::add_request(StampedRequest stamped, std::optional<RefusalReason> refusal) {
   LoggedRequest logged{log_.get_position(applied_index_), std::move(stamped), refusal.has_value()};
+  logged.first_assigned_frame = logged.stamped.assigned_frame;
   logged.refusal_reason = refusal.value_or(RefusalReason::kNone);
   if (!media_indexes_.empty()) logged.media_index = media_indexes_.back();
   if (!refusal) {

@@ -27,6 +27,8 @@ struct LoggedRequest {
   LogIndex media_index;
   /// It kept its frame because a lost sink may have released it.
   bool is_kept = false;
+  /// `stamped.assigned_frame` before any Reschedule.
+  ShowFrame first_assigned_frame;
 
   template <typename CommandType>
   [[nodiscard]] bool has_command() const {

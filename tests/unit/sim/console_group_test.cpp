@@ -376,9 +376,7 @@ TEST_F(ConsoleGroupTest, SimultaneousRetriesOfTwoUnansweredGosAreNoSinglePress) 
   for (const auto& go : gos) EXPECT_THAT(send_request(go), is_acknowledged());
 }
 
-using KnownBugConsoleGroupTest = ConsoleGroupTest;
-
-TEST_F(KnownBugConsoleGroupTest, DenseSequenceRecoversFromOneLostMessage) {
+TEST_F(ConsoleGroupTest, DenseSequenceRecoversFromOneLostMessage) {
   constexpr int kCueCount = 30;
   constexpr int kBackupLag = 2;
   load_list(make_list(1));
@@ -391,10 +389,7 @@ TEST_F(KnownBugConsoleGroupTest, DenseSequenceRecoversFromOneLostMessage) {
     if (index >= kBackupLag) send_cue(index - kBackupLag, "backup");
   }
   advance_time(200ms);
-  constexpr auto kJournalPath = "journal/bugs/lost-message-repeats-dense-sequence.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(presented_record_.cue_sequence, kCueCount + kBackupLag)
-                              << kJournalPath,
-                          kJournalPath);
+  EXPECT_LE(presented_record_.cue_sequence, kCueCount + kBackupLag);
 }
 
 TEST_F(ConsoleGroupTest, CopyThatItsConsolesNextGoOvertookDoesNotFire) {
@@ -419,6 +414,8 @@ TEST_F(ConsoleGroupTest, CopyWhoseTimeTagHasPassedRunsOnce) {
   advance_time(200ms);
   EXPECT_EQ(presented_record_.cue_sequence, 1);
 }
+
+using KnownBugConsoleGroupTest = ConsoleGroupTest;
 
 TEST_F(KnownBugConsoleGroupTest, RetryAfterATimeoutOnALongStalledVoterFiresOnce) {
   load_list(make_list(3));

@@ -1,5 +1,6 @@
 // The consoles of a group disagree about the order or the timing of their commands.
 
+#include "sim/random.h"
 #include "sim/show_scenario.h"
 
 namespace cuelock::sim {
@@ -24,6 +25,25 @@ class ConsoleOrderTest : public ShowScenario {
     request.console = console;
     request.at_frame = at_frame;
     return request;
+  }
+
+  /// Sends `actions` 20 ms apart from both consoles, except the main console's at `lost_index`.
+  /// Returns the number of cues that ran.
+  std::uint64_t send_sequence(const std::vector<Action>& actions, std::size_t lost_index,
+                              std::size_t backup_lag, std::optional<ShowFrame> first_frame = {}) {
+    const auto first_sequence = presented_record_.cue_sequence;
+    const auto submit_action = [&](const std::string& console, std::size_t index) {
+      const auto at_frame = first_frame ? std::optional(*first_frame + index) : std::nullopt;
+      cluster_->submit_request(get_leader(),
+                               make_action_request(console, actions[index], at_frame));
+      advance_time(10ms);
+    };
+    for (std::size_t index = 0; index < actions.size() + backup_lag; ++index) {
+      if (index < actions.size() && index != lost_index) submit_action("main", index);
+      if (index >= backup_lag) submit_action("backup", index - backup_lag);
+    }
+    advance_time(1s);
+    return presented_record_.cue_sequence - first_sequence;
   }
 };
 
@@ -76,6 +96,79 @@ TEST_F(ConsoleOrderTest, ScheduledCueHasOnlyOneImmediateCopy) {
   EXPECT_THAT(send_request(make_action_request("backup", stop)),
               is_refused(RefusalReason::kDuplicateGo));
   EXPECT_THAT(send_request(make_action_request("backup", stop)), is_acknowledged());
+}
+
+TEST_F(ConsoleOrderTest, LostActionRepeatsNoActionOnAnotherLayerOrSurface) {
+  std::vector<Action> actions;
+  for (std::size_t index = 0; index < 20; ++index)
+    actions.push_back({ActionType::kStop, {SurfaceId(index % 2)}, index / 2});
+  EXPECT_EQ(send_sequence(actions, 0, 3), actions.size());
+}
+
+TEST_F(ConsoleOrderTest, LostActionRepeatsNoActionThatIsScheduledAfterIt) {
+  std::vector<Action> actions;
+  for (int index = 0; index < 20; ++index)
+    actions.push_back(
+        {.type = ActionType::kSeek, .surfaces = {kSurface0}, .position_frames = index});
+  EXPECT_EQ(send_sequence(actions, 0, 3, last_tick_ + 50), actions.size());
+}
+
+TEST_F(ConsoleOrderTest, ActionRunsAgainAfterTheGoThatItFollowsHasFiredAgain) {
+  auto list = make_list(1);
+  list.cues[0].actions.push_back(list.cues[0].actions[0]);
+  list.cues[0].actions[1].layer = 1;
+  load_list(list);
+  const Action stop{ActionType::kStop, {kSurface0}};
+  for (const std::string console : {"main", "backup"}) {
+    if (console == "backup")
+      send_request(make_action_request(console, {ActionType::kStop, {kSurface0}, 1}));
+    send_go(console, "");
+    send_request(make_action_request(console, stop));
+  }
+  advance_time(200ms);
+  EXPECT_EQ(compute_playback().positions[0], kEmpty);
+  EXPECT_NE(compute_playback().positions[1], kEmpty);
+}
+
+TEST_F(ConsoleOrderTest, RandomSequenceWithALostActionEndsAsWithoutTheLoss) {
+  using enum ActionType;
+  Random random(1);
+  // Whether each of the two layers has a clip, its opacity, and whether it is paused.
+  const auto measure_state = [&] {
+    const auto before = compute_playback();
+    advance_time(100ms);
+    const auto after = compute_playback();
+    std::vector<std::tuple<bool, std::int64_t, bool>> state;
+    for (const std::size_t layer : {0, 1}) {
+      state.emplace_back(after.positions[layer] == kEmpty, after.opacities[layer],
+                         after.positions[layer] == before.positions[layer]);
+    }
+    return state;
+  };
+  const auto reset_layers = [&] {
+    for (const std::size_t layer : {0, 1}) {
+      send_action({.surfaces = {kSurface0}, .layer = layer, .asset = kLongAsset});
+      send_action(
+          {.type = kLevel, .surfaces = {kSurface0}, .layer = layer, .opacity = kFullOpacity});
+    }
+  };
+  for (int round = 0; round < 40; ++round) {
+    std::vector<Action> actions;
+    for (int index = 0; index < 8; ++index) {
+      Action action{random.draw_element(std::vector{kPlay, kStop, kPause, kResume, kFade, kLevel}),
+                    {kSurface0},
+                    random.draw_index(2)};
+      if (action.type == kFade || action.type == kLevel) action.opacity = 5000 * (index + 1);
+      // Equal actions could be paired in another way.
+      if (std::ranges::count(actions, action) == 0) actions.push_back(action);
+    }
+    reset_layers();
+    send_sequence(actions, actions.size(), 0);
+    const auto expected = measure_state();
+    reset_layers();
+    send_sequence(actions, random.draw_index(actions.size()), random.draw_index(4) + 1);
+    ASSERT_EQ(measure_state(), expected) << "round " << round;
+  }
 }
 
 }  // namespace
