@@ -143,11 +143,11 @@ void Cluster::send_message(Host& sender, const OutgoingMessage& outgoing) {
   }
 }
 
-const Attempt& Cluster::submit_request(NodeId voter, Request request) {
+const Attempt& Cluster::submit_request(NodeId voter, Request request, Duration uncertainty) {
   CUELOCK_INVARIANT(validate_request(request, merge_media_versions(rig_)).has_value());
   const AttemptId id(attempts_.size());
   const auto& attempt = attempts_.emplace_back(Attempt{id, voter, request, get_time()});
-  get_host(voter).enqueue_request(id, std::move(request));
+  get_host(voter).enqueue_request(id, std::move(request), uncertainty);
   for (auto* observer : observers_) observer->observe_request(attempt);
   return attempt;
 }

@@ -24,8 +24,9 @@ class Cluster {
   /// Runs every poll and task that is due in the next `duration`.
   void advance_time(Duration duration);
 
-  /// An attempt gets no reply if `voter` is stopped, or is killed before it answers.
-  const Attempt& submit_request(NodeId voter, Request request);
+  /// An attempt gets no reply if `voter` is stopped, or is killed before it answers. The voter
+  /// assumes that the request may have arrived up to `uncertainty` earlier, as in a stalled stream.
+  const Attempt& submit_request(NodeId voter, Request request, Duration uncertainty = {});
   const SinkAttempt& submit_sink_command(NodeId voter, SinkCommand command);
   /// Over HTTP a move has a reply, and over OSC or MSC none.
   const LevelAttempt& submit_level(NodeId voter, const Action& action, bool has_reply = false);

@@ -126,10 +126,10 @@ Arrival Host::get_stream_arrival(LocalTime arrival) const {
   return {latest, latest - std::min(arrival, clock_.to_local_time(pause_start_))};
 }
 
-void Host::enqueue_request(AttemptId attempt, Request request) {
-  enqueue_input([this, attempt, queued = std::move(request)](LocalTime arrival) {
+void Host::enqueue_request(AttemptId attempt, Request request, Duration uncertainty) {
+  enqueue_input([this, attempt, uncertainty, queued = std::move(request)](LocalTime arrival) {
     const auto interval =
-        has_verb(queued, is_panic) ? get_stream_arrival(arrival) : Arrival{arrival};
+        has_verb(queued, is_panic) ? get_stream_arrival(arrival) : Arrival{arrival, uncertainty};
     process_->voter->submit_request(attempt, EncodedRequest(queued), interval);
   });
 }

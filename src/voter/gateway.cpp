@@ -23,13 +23,14 @@ Reply make_refusal(RefusalReason reason) {
 }  // namespace
 
 void Gateway::submit_request(AttemptId attempt, EncodedRequest request, LocalTime arrival,
-                             std::optional<ShowFrame> received_frame, LocalTime latest_arrival,
+                             std::optional<ShowFrame> received_frame, Arrival interval,
                              bool is_superseded) {
   // A panic must not wait, and the requests that it passes must not run after it.
   while (request.is_panic && !waiting_.empty())
     answer_attempt(take_waiting_attempt(), make_refusal(RefusalReason::kSuperseded));
   Attempt added{attempt, std::move(request), received_frame, arrival, arrival + kRequestTimeout};
-  added.latest_arrival = std::max(arrival, latest_arrival);
+  added.latest_arrival = std::max(arrival, interval.latest);
+  added.uncertainty = interval.uncertainty;
   added.is_superseded = is_superseded;
   added.previous_go_index = ledger_.get_state().last_go_index;
   const auto console = added.request.console_hash;
@@ -270,7 +271,7 @@ void Gateway::answer_attempt(const Attempt& attempt, Reply reply) {
   if (reply.log_index == LogIndex() && attempt.request.fires_cue) {
     go_failure_.record_failure({make_decision(attempt.request.to_request(), reply), attempt.request,
                                 attempt.arrival, attempt.received_frame, attempt.previous_go_index,
-                                attempt.latest_arrival - attempt.arrival});
+                                Arrival{attempt.latest_arrival, attempt.uncertainty}});
   }
   if (replies_.empty()) replies_.reserve(attempts_.size());
   replies_.push_back({attempt.id, std::move(reply)});

@@ -34,11 +34,11 @@ class Gateway {
   Gateway(NodeContext& context, const Ledger& ledger) : context_(context), ledger_(ledger) {}
 
   /// `received_frame` is unset if this voter does not have the show time. A request of unknown age
-  /// has the earliest `arrival` that it may have, and a `latest_arrival`. With `is_superseded`, it
-  /// is refused unless the log has it.
+  /// has an `arrival` that makes it time out, and the `interval` in which it really arrived. With
+  /// `is_superseded`, it is refused unless the log has it.
   void submit_request(AttemptId attempt, EncodedRequest request, LocalTime arrival,
-                      std::optional<ShowFrame> received_frame,
-                      LocalTime latest_arrival = kDistantPast, bool is_superseded = false);
+                      std::optional<ShowFrame> received_frame, Arrival interval = {kDistantPast},
+                      bool is_superseded = false);
   /// Acknowledges `attempt` once the log has every show load that was acknowledged before.
   void confirm_show(AttemptId attempt) { show_attempts_.emplace_back(attempt, context_.now); }
   /// Call it before `poll`, which sends its queries.
@@ -65,6 +65,8 @@ class Gateway {
     LocalTime deadline;
     /// An answer before this time may have preceded the attempt, which is then no retry.
     LocalTime latest_arrival;
+    /// It may have arrived this much before `latest_arrival`.
+    Duration uncertainty{};
     LogIndex previous_go_index;
     LocalTime admission_time;
     /// A record of its id in an earlier scope belongs to another request.

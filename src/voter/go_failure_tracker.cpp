@@ -15,7 +15,25 @@ void GoFailureTracker::observe_frame(ShowFrame frame) {
 }
 
 void GoFailureTracker::follow_ledger(LogIndex decision_index) {
-  if (failure_ && is_resolved(*failure_, decision_index)) failure_.reset();
+  if (!failure_) return;
+  // The log may have had the original before this GO was submitted. A new leader can replace an
+  // uncommitted one, so it is looked up again once its index is committed.
+  auto& original_index = failure_->original_index;
+  const auto is_committed = [&] { return original_index && *original_index <= decision_index; };
+  if (is_committed()) original_index = find_original(*failure_);
+  if (is_committed() || is_resolved(*failure_, decision_index)) failure_.reset();
+}
+
+std::optional<LogIndex> GoFailureTracker::find_original(const Failure& failure) const {
+  if (!failure.received_frame) return std::nullopt;
+  const auto& frame_rate = context_.rig.frame_rate;
+  const auto last_frame =
+      *failure.received_frame + frame_rate.count_frames(failure.interval.latest - failure.arrival);
+  const auto& state = ledger_.get_state();
+  return state.go_filter.find_copied_go(
+      {failure.request.to_request(),
+       last_frame - frame_rate.count_frames(failure.interval.uncertainty)},
+      last_frame, *state.shows.get_loaded());
 }
 
 bool GoFailureTracker::is_resolved(const Failure& failure, LogIndex decision_index) const {
@@ -39,8 +57,9 @@ bool GoFailureTracker::is_resolved(const Failure& failure, LogIndex decision_ind
       state.shows.get_loaded()->find_console_group(failure.decision.console) != nullptr;
   const auto& last_go = ledger_.get_requests().read_record(*state.last_go);
   if (has_backup) return is_recent(last_go, kBackupCopyLead);
-  return failure.received_frame && last_go.received_frame - *failure.received_frame >=
-                                       context_.rig.frame_rate.count_frames(failure.uncertainty);
+  return failure.received_frame &&
+         last_go.received_frame - *failure.received_frame >=
+             context_.rig.frame_rate.count_frames(failure.interval.latest - failure.arrival);
 }
 
 }  // namespace cuelock

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "model/arrival.h"
 #include "sequencer/ledger.h"
 
 namespace cuelock {
@@ -15,8 +16,10 @@ class GoFailureTracker {
     std::optional<ShowFrame> received_frame;
     /// LedgerState::last_go_index when the GO was submitted.
     LogIndex previous_go_index;
-    /// The GO may have arrived this much after `arrival`.
-    Duration uncertainty{};
+    /// When the GO may really have arrived. An expired one has an earlier `arrival`.
+    Arrival interval;
+    /// The entry, when last looked up, of another console's GO that this one copies.
+    std::optional<LogIndex> original_index = LogIndex();
   };
 
   GoFailureTracker(const NodeContext& context, const Ledger& ledger)
@@ -33,6 +36,7 @@ class GoFailureTracker {
   }
 
  private:
+  [[nodiscard]] std::optional<LogIndex> find_original(const Failure& failure) const;
   [[nodiscard]] bool is_resolved(const Failure& failure, LogIndex decision_index) const;
 
   const NodeContext& context_;

@@ -61,7 +61,7 @@ void PanicMonitor::forward_request(HeldRequest held) {
     if (held.arrival.is_expired(context_.now)) arrival = context_.now - kRequestTimeout;
   }
   gateway_.submit_request(held.attempt, std::move(held.request), arrival,
-                          clock_.get_frame_at(arrival), held.arrival.latest, held.is_superseded);
+                          clock_.get_frame_at(arrival), held.arrival, held.is_superseded);
 }
 
 void PanicMonitor::handle_stale_panic(HeldRequest held, LogIndex release_index) {
