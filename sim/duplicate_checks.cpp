@@ -391,9 +391,16 @@ class DuplicateRules {
     const auto has_same_timing = [&](const Original& original) {
       return !has_actions || original.press.get_at_frame() == press.get_at_frame();
     };
-    const std::array<std::function<bool(const Original&)>, 4> rules{
+    const std::array<std::function<bool(const Original&)>, 5> rules{
         [&](const Original& original) {
           return has_same_timing(original) && is_copy(original, kGroupWindow);
+        },
+        [&](const Original& original) {
+          const auto first = original.press.get_at_frame();
+          const auto second = press.get_at_frame();
+          return has_actions && press.logged->stamped.request.request_id.starts_with("osc-") &&
+                 first && second && std::abs(*first - *second) == 1 &&
+                 is_copy(original, kGroupWindow);
         },
         [&](const Original& original) {
           return has_actions && is_dropped_time_tag(original.press, press) &&

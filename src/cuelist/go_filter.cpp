@@ -82,6 +82,7 @@ std::vector<GoFilter::RecentOperation> GoFilter::list_operations(const StampedRe
     Request content{.command = TransportCommand{{std::move(operation)}}};
     if (verb == kActions) content.delay_frames = request.delay_frames;
     added.at_frame = request.at_frame;
+    added.is_osc = request.request_id.starts_with("osc-");
     added.content_hash = compute_fingerprint(content);
     added.actions = std::move(std::get<TransportCommand>(content.command).operations[0].actions);
     added.senders = {{request.console, stamped.received_frame, stamped.requested_frame,
@@ -165,6 +166,9 @@ std::optional<GoFilter::Match> GoFilter::match_actions(const RecentOperation& op
   const auto window = frame_rate_.count_frames(kBackupWindow);
   const auto at_frame = operation.at_frame;
   auto copy = find_copy({key, at_frame, at_frame, frame - window, frame + window});
+  // The wall clocks of two voters can put one time tag into adjacent frames.
+  if (!copy && at_frame && operation.is_osc)
+    copy = find_copy({key, *at_frame - 1, *at_frame + 1, frame - window, frame + window});
   // The OSC server drops a time tag that is due within the lead, so the later of two equal bundles
   // may be immediate. Either can be logged first.
   if (!copy && at_frame) {

@@ -80,6 +80,8 @@ class GoFilter {
     /// Of a GO. The first of each console.
     std::vector<Undo> undos;
     std::optional<ShowFrame> at_frame;
+    /// Whether the request came by OSC, so that `at_frame`, if any, is from a time tag.
+    bool is_osc = false;
     std::vector<Action> actions;
   };
   /// What a grouped console has run. Refusing its actions as the copy of an earlier entry that this

@@ -98,6 +98,22 @@ TEST_F(ConsoleOrderTest, ScheduledCueHasOnlyOneImmediateCopy) {
   EXPECT_THAT(send_request(make_action_request("backup", stop)), is_acknowledged());
 }
 
+TEST_F(ConsoleOrderTest, OnlyATimeTagMayDifferByOneFrame) {
+  const Action stop{ActionType::kStop, {kSurface0}};
+  for (const std::string id_prefix : {"osc-", "http-"}) {
+    for (const int offset : {-2, -1, 1, 2}) {
+      const auto frame = last_tick_ + 20;
+      send_request(make_action_request("main", stop, frame));
+      auto copy = make_action_request("backup", stop, frame + offset);
+      copy.request_id.insert(0, id_prefix);
+      EXPECT_EQ(send_request(copy).reason == RefusalReason::kDuplicateGo,
+                id_prefix == "osc-" && std::abs(offset) == 1)
+          << id_prefix << offset;
+      advance_time(600ms);
+    }
+  }
+}
+
 TEST_F(ConsoleOrderTest, LostActionRepeatsNoActionOnAnotherLayerOrSurface) {
   std::vector<Action> actions;
   for (std::size_t index = 0; index < 20; ++index)
