@@ -231,10 +231,14 @@ bool ReferenceClock::may_trust_marker() {
   if (!marked_time_) return false;
   if (is_marker_confirmed()) return true;
   // Without a witness, a former host with its old disk looks exactly like a current one.
-  // A few players may share the sink's host, or its side of a partition of a running rig.
-  const bool has_most_players =
-      2 * marked_players_.size() > context_.rig.surfaces.size() * kSlotCount;
-  return (voters_with_bound_.any() || has_most_players) &&
+  // A voter and a few players may share the sink's host, or its side of a partition of a running
+  // rig. Half of the players suffice with a voter, because they can present every surface.
+  const auto player_count = context_.rig.surfaces.size() * kSlotCount;
+  const std::size_t answered_count = std::ranges::count_if(answered_nodes_, [&](const auto& node) {
+    return context_.rig.get_role(node.first) == Role::kPlayer;
+  });
+  const bool has_voter_and_players = voters_with_bound_.any() && 2 * answered_count >= player_count;
+  return (has_voter_and_players || 2 * marked_players_.size() > player_count) &&
          context_.check_deadline(first_reply_time_ + kMarkerConfirmationTimeout);
 }
 

@@ -7,25 +7,26 @@ namespace {
 
 class ReplacedSinkMuteTest : public ShowScenario {
  protected:
-  /// The old sink starts an era with a voter that has missed its replacement. That voter stores the
+  /// The old sink starts an era with nodes that have missed its replacement. Their voter stores the
   /// era's mute but not its clock, and the spare then inherits the earlier era from the others.
   void restart_old_sink_before_spare() {
-    const auto voter = list_followers().front();
+    const NodeList nodes{sink_, list_followers().front(), list_players(kSurface0)[0],
+                         list_players(kSurface1)[0]};
     advance_time(200ms);
-    kill_nodes({voter, sink_});
+    kill_nodes(nodes);
     Host& old_host = cluster_->get_host(sink_);
     cluster_->propose_replacement(sink_);
     advance_until([&] { return &cluster_->get_host(sink_) != &old_host; }, 1s);
     kill_nodes({sink_});
     advance_time(500ms);
 
-    cut_links({sink_, voter}, exclude_nodes(nodes_, {sink_, voter}), 1s);
+    isolate_nodes(nodes, 1s);
     cluster_->drop_announcements(1s);
-    drop_messages({sink_}, voters_, is_message<ClockReply>, 1s);
-    start_nodes({voter});
+    drop_messages({sink_}, nodes_, is_message<ClockReply>, 1s);
+    start_nodes(exclude_nodes(nodes, {sink_}));
     old_host.start_process();
     advance_time(900ms);
-    ASSERT_EQ(old_host.get_status().mute, MuteState::kAfterRestart);
+    EXPECT_EQ(old_host.get_status().mute, MuteState::kAfterRestart);
     old_host.kill_process();
     advance_time(500ms);
     start_nodes({sink_});
