@@ -16,6 +16,9 @@ struct FrameRecord {
   std::int64_t cue_sequence = 0;
   std::uint64_t history_hash = 0;
   std::uint64_t content_hash = 0;
+  /// The player received nothing from the sink between its previous frame and this one. That is
+  /// normal while the surface is presented, so the sink keeps it only on a blank tick.
+  bool is_sink_silent = false;
 
   bool operator==(const FrameRecord&) const = default;
 };

@@ -37,6 +37,7 @@ Player::Player(NodeContext& context, MediaSource& media, Renderer& renderer, Dur
       timeline_(context, log_, feed_.get_snapshots()) {}
 
 void Player::receive_message(const Origin& origin, const Message& message) {
+  if (origin.node == context_.rig.get_sink() && record_) sink_message_frame_ = record_->show_frame;
   std::visit(
       Overloaded{
           [&](const FeedUpdate& update) { handle_update(origin, update); },
@@ -126,7 +127,8 @@ void Player::render_frame(ShowFrame frame) {
     if (!content_hash) return;
     check_overdue_release(frame);
 
-    record_ = {frame, Epoch(), history.cue_sequence, history.hash, *content_hash};
+    record_ = {frame,        Epoch(),       history.cue_sequence,
+               history.hash, *content_hash, sink_message_frame_ + 1 < frame};
   }
   const auto epoch =
       fence_.get_valid_epoch(context_.rig.get_slot(context_.id), context_.incarnation);

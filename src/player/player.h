@@ -66,6 +66,8 @@ class Player final : public Node {
   Fence fence_;
   std::optional<FrameRecord> record_;
   bool record_due_ = false;
+  /// The frame of `record_` when the last message of the sink arrived.
+  ShowFrame sink_message_frame_;
   PlayerReport sent_report_;
   /// Urgent from an urgent update until everything in it is held.
   Delivery report_delivery_ = Delivery::kUrgent;

@@ -172,6 +172,7 @@ void Switcher::select_record(SurfaceId surface, ShowFrame tick, std::span<Judged
   selected->verdict = Verdict::kPresented;
   status.on_air = selected->player;
   for (auto& other : records) {
+    other.record.is_sink_silent = false;
     if (other.verdict != Verdict::kStandby) continue;
     // A second process in the same slot offered the epoch that was just leased.
     if (other.record.epoch == fence.epoch && other.incarnation != fence.holder) {

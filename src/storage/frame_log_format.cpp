@@ -32,12 +32,15 @@ enum Field : std::uint8_t {
   kContentHash,
   kFieldCount,
 };
+/// In the field kVerdict.
+constexpr std::uint64_t kSinkSilentFlag = 8;
 using Fields = std::array<std::uint64_t, kFieldCount>;
 using PlayerFields = decltype(FrameLogContext::players)::mapped_type;
 
 Fields to_fields(const JudgedRecord& judged) {
   return {judged.player.value,
-          static_cast<std::uint64_t>(judged.verdict),
+          static_cast<std::uint64_t>(judged.verdict) |
+              (judged.record.is_sink_silent ? kSinkSilentFlag : 0),
           static_cast<std::uint64_t>(judged.record.epoch.value),
           static_cast<std::uint64_t>(judged.record.show_frame.value),
           static_cast<std::uint64_t>(judged.record.cue_sequence),
@@ -47,12 +50,12 @@ Fields to_fields(const JudgedRecord& judged) {
 }
 
 JudgedRecord to_record(const Fields& fields) {
-  return {
-      NodeId(fields[kPlayer]),
-      Incarnation(fields[kIncarnation]),
-      {ShowFrame(fields[kShowFrame]), Epoch(fields[kEpoch]),
-       static_cast<std::int64_t>(fields[kCueSequence]), fields[kHistoryHash], fields[kContentHash]},
-      static_cast<Verdict>(fields[kVerdict])};
+  return {NodeId(fields[kPlayer]),
+          Incarnation(fields[kIncarnation]),
+          {ShowFrame(fields[kShowFrame]), Epoch(fields[kEpoch]),
+           static_cast<std::int64_t>(fields[kCueSequence]), fields[kHistoryHash],
+           fields[kContentHash], (fields[kVerdict] & kSinkSilentFlag) != 0},
+          static_cast<Verdict>(fields[kVerdict] & ~kSinkSilentFlag)};
 }
 
 PlayerFields to_player_fields(const Fields& fields) {
@@ -161,7 +164,8 @@ std::optional<RecordedTick> decode_payload(std::string_view payload, std::uint32
   tick.records.reserve(context.players.size());
   for (Fields fields{}; !cursor.bytes.empty() && !cursor.exhausted;) {
     fields = decode_record(cursor, fields, tick.tick, context);
-    if (fields[kVerdict] > static_cast<std::uint64_t>(Verdict::kStaleEpoch)) return std::nullopt;
+    if ((fields[kVerdict] & ~kSinkSilentFlag) > static_cast<std::uint64_t>(Verdict::kStaleEpoch))
+      return std::nullopt;
     tick.records.push_back(to_record(fields));
   }
   if (cursor.exhausted) return std::nullopt;

@@ -123,10 +123,12 @@ void SurfaceChecker::check_epoch(const JudgedRecord& presented, ShowFrame tick) 
 void SurfaceChecker::check_blank_tick(Records records, const ExpectedFrame& expected,
                                       bool stalled) {
   bool delivered = false;
+  bool is_sink_heard = false;
   for (const JudgedRecord* judged : records) {
     const FrameRecord& record = judged->record;
     const bool in_time = record.show_frame == expected.frame && judged->verdict != Verdict::kLate;
     delivered = delivered || in_time;
+    is_sink_heard = is_sink_heard || (in_time && !record.is_sink_silent);
     const bool good = in_time && record.cue_sequence == expected.cue_sequence &&
                       record.history_hash == expected.history_hash && fence_known_ && fence_ &&
                       has_valid_epoch(*judged, rig_.get_slot(judged->player), *fence_);
@@ -135,8 +137,14 @@ void SurfaceChecker::check_blank_tick(Records records, const ExpectedFrame& expe
                     "was good, but its surface was blank");
     }
   }
+  // Until the surface is dark, the sink asks both players for the record of each blank tick.
+  const bool follows_request = blank_.tick_count > 0 && blank_.tick_count <= kMaxTakeoverBlankTicks;
   if (blank_.tick_count++ == 0) blank_.first_tick = expected.frame;
-  if (delivered && !stalled) ++blank_.delivered_count;
+  if (delivered && follows_request && !is_sink_heard) {
+    blank_.delivered_count = 0;
+  } else if (delivered && !stalled) {
+    ++blank_.delivered_count;
+  }
 }
 
 /// Classifies the blank interval, usually empty, that `presented` ends.
@@ -158,8 +166,8 @@ void SurfaceChecker::check_resumption(const JudgedRecord& presented, ShowFrame t
     add_violation(
         Check::kSlowTakeover, tick, presented,
         fmt::format(
-            "took over after {} blank ticks although records arrived in time; check the network, "
-            "because a standby that cannot receive from the sink leaves the same recording",
+            "took over after {} blank ticks although records arrived in time; with players of "
+            "0.1.0, a standby that cannot receive from the sink leaves the same recording",
             blank_.tick_count));
   }
   ++figures.takeover_count;

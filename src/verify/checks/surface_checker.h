@@ -44,7 +44,8 @@ class SurfaceChecker {
   struct BlankInterval {
     ShowFrame first_tick;
     std::int64_t tick_count = 0;
-    /// Those outside host stalls for which a record, good or not, arrived in time.
+    /// Those outside host stalls for which a record, good or not, arrived in time, and after the
+    /// last proof that the players could not receive.
     std::int64_t delivered_count = 0;
   };
 

@@ -72,6 +72,7 @@ RecordedTick draw_tick() {
               static_cast<Verdict>(*rc::gen::inRange(0, 6))};
     judged.record.history_hash = draw_integer();
     judged.record.content_hash = draw_integer();
+    judged.record.is_sink_silent = *rc::gen::arbitrary<bool>();
   }
   return {tick, draw_integer()};
 }

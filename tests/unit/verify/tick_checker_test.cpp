@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "verify/verifier_fixture.h"
 
 namespace cuelock {
@@ -218,14 +216,26 @@ TEST_F(TickChecks, AcceptsATakeoverWithTwoBlankTicksUnlessStrict) {
   EXPECT_FALSE(report.has_passed(true));
 }
 
-using KnownBugTickChecks = TickChecks;
-
-TEST_F(KnownBugTickChecks, DoesNotBlameAStandbyThatCouldNotReceive) {
+TEST_F(TickChecks, DoesNotBlameAStandbyThatCouldNotReceive) {
   // Such a standby sends its records in time, but hears of the failure too late.
   delay_takeover(3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(verify_show().violations.contains(Check::kSlowTakeover))
-                              << "journal/bugs/slow-takeover-blames-standby.md",
-                          "journal/bugs/slow-takeover-blames-standby.md");
+  for (const int tick : {120, 121, 122}) get_record(tick, 0, 1).record.is_sink_silent = true;
+  expect_violations({});
+  EXPECT_EQ(report.ticks.dark_interval_count, 1);
+  EXPECT_FALSE(report.has_passed(true));
+}
+
+TEST_F(TickChecks, BlamesAStandbyIfTheSinkWasSilentOnlyWithoutARequest) {
+  delay_takeover(8);
+  for (const int tick : {120, 123, 124, 125, 126, 127})
+    get_record(tick, 0, 1).record.is_sink_silent = true;
+  expect_violations({Check::kSlowTakeover});
+}
+
+TEST_F(TickChecks, BlamesAStandbyForThreeBlankTicksAfterItCouldReceiveAgain) {
+  delay_takeover(5);
+  get_record(121, 0, 1).record.is_sink_silent = true;
+  expect_violations({Check::kSlowTakeover});
 }
 
 TEST_F(TickChecks, DetectsATakeoverWithThreeBlankTicksOutsideStalls) {
