@@ -36,6 +36,13 @@ void move_node(const ClusterConfig& config, const NodeConfig& endpoint,
   }
 }
 
+/// A new cluster is often installed over the directories of an earlier one.
+bool has_other_cluster_id(const ClusterConfig& config, const std::filesystem::path& directory) {
+  const std::string identity = read_file(directory / "identity").value_or("");
+  return identity.find("\ncluster_id = ") != std::string::npos &&
+         identity.find(fmt::format("\ncluster_id = {}\n", config.cluster_id)) == std::string::npos;
+}
+
 /// A node starts only after its assignment has committed, so its directory NAME.N proves that one.
 void add_stored_assignments(const ClusterConfig& config, const NodeConfig& endpoint,
                             HostTable& hosts) {
@@ -47,7 +54,7 @@ void add_stored_assignments(const ClusterConfig& config, const NodeConfig& endpo
     std::int64_t generation = 0;
     const char* const end = suffix.data() + suffix.size();
     if (std::from_chars(suffix.data() + 1, end, generation).ptr == end && generation >= 1 &&
-        generation <= kMaxHostGeneration) {
+        generation <= kMaxHostGeneration && !has_other_cluster_id(config, path)) {
       hosts.merge_assignment({*node, generation, is_spare ? endpoint.name : ""});
     }
   }

@@ -66,6 +66,16 @@ TEST_F(Replacements, SpareLearnsThatItsNodeHasReturned) {
             (HostAssignment{sink_, 3, ""}));
 }
 
+TEST_F(Replacements, DataDirectoryOfAnotherClusterProvesNothing) {
+  const auto read_generation = [&](const std::string& cluster_id) {
+    write_file(config_.get_node(sink_).data_directory / "identity",
+               fmt::format("0123456789abcdef\nversion = 1\ncluster_id = {}\n", cluster_id));
+    return load_cluster_config(config_.directory).value().hosts.get_assignment(sink_).generation;
+  };
+  EXPECT_EQ(read_generation(config_.cluster_id), 2);
+  EXPECT_EQ(read_generation(generate_cluster_id()), 0);
+}
+
 TEST_F(Replacements, FileOfAnotherClusterIsIgnored) {
   update_replacements_file(config_, hosts_);
   std::filesystem::remove_all(config_.directory / "data");
