@@ -87,7 +87,7 @@ Result<HostInspection> inspect_successor(const ClusterClient& client, const Clus
   return MaintenanceClient(config, endpoint).inspect_host();
 }
 
-/// The leader appends only the next generation, so repeating the proposal to each new leader
+/// The leader appends only a later generation, so repeating the proposal to each new leader
 /// assigns the node at most once.
 /// The first proposal goes straight to `leader`, because the checks age while a leader is sought.
 Result<HostTable> commit_assignment(const ClusterClient& client, const ClusterConfig& config,

@@ -28,7 +28,8 @@ LogIndex LoggedAssignments::merge_committed(LogIndex after, LogIndex commit_inde
 
 bool LoggedAssignments::can_append(const HostAssignment& assignment, HostTable known_hosts) const {
   known_hosts.merge_assignments(latest_.list_assignments());
-  return assignment.generation == known_hosts.get_assignment(assignment.node).generation + 1 &&
+  // After a restore from backups, other hosts may know generations that the log has lost.
+  return assignment.generation > known_hosts.get_assignment(assignment.node).generation &&
          assignment.generation <= kMaxHostGeneration &&
          (assignment.spare.empty() || !known_hosts.find_node(assignment.spare));
 }

@@ -21,7 +21,7 @@ class LoggedAssignments {
   /// value of `after` for the next call.
   [[nodiscard]] LogIndex merge_committed(LogIndex after, LogIndex commit_index,
                                          HostTable& hosts) const;
-  /// Whether `assignment` has the next generation of its node, and names a free host.
+  /// Whether `assignment` has a later generation than its node, and names a free host.
   [[nodiscard]] bool can_append(const HostAssignment& assignment, HostTable known_hosts) const;
   [[nodiscard]] const HostTable& get_latest() const { return latest_; }
 
