@@ -1,4 +1,6 @@
+#include <algorithm>
 #include <charconv>
+#include <cmath>
 #include <fstream>
 
 #include "model/request.h"
@@ -12,24 +14,88 @@ namespace {
 /// Counting packets reads the whole file.
 constexpr Duration kProbeTimeout = 30min;
 
-/// `count_key` is the stream entry with the number of frames, and `option` enables it.
-Result<SourceTiming> run_ffprobe(const std::filesystem::path& path, const std::string& option,
-                                 const std::string& count_key) {
+/// A smaller difference between two lengths is rounding.
+constexpr double kMaxFrameCountError = 2;
+
+/// The lines of ffprobe's output and error messages.
+std::vector<std::string> read_ffprobe_lines(const std::filesystem::path& path,
+                                            const std::string& option, const std::string& entries,
+                                            const std::string& format) {
   const TemporaryDirectory directory;
   const auto output_path = directory.get_path() / "output";
   // A "%d" in an image's name is not a pattern, and a playlist may not open network connections.
   reap_process(spawn_process({{"/usr/bin/env", "ffprobe", "-pattern_type", "none", "-v", "error",
                                "-protocol_whitelist", "file", "-select_streams", "V:0", option,
-                               "-show_entries", "stream=avg_frame_rate,r_frame_rate," + count_key,
-                               "-of", "default=noprint_wrappers=1", "file:" + path.string()},
+                               "-show_entries", entries, "-of", format, "file:" + path.string()},
                               output_path}),
                kProbeTimeout);
+  std::vector<std::string> lines;
+  std::ifstream output(output_path);
+  for (std::string line; std::getline(output, line);) lines.push_back(line);
+  return lines;
+}
+
+/// Unset for "N/A". Characters after the number are ignored.
+std::optional<double> parse_seconds(std::string_view text) {
+  double seconds = 0;
+  if (std::from_chars(text.begin(), text.end(), seconds).ec != std::errc()) return std::nullopt;
+  return seconds;
+}
+
+/// The number of frame periods that the shown packets span. Unset if a packet has no timestamp.
+std::optional<double> measure_frame_count(const std::filesystem::path& path, double fps) {
+  double start_s = HUGE_VAL;
+  double end_s = -HUGE_VAL;
+  for (const std::string_view line :
+       read_ffprobe_lines(path, "-nocount_packets", "packet=pts_time,duration_time,flags", "csv")) {
+    constexpr std::string_view kPrefix = "packet,";
+    // An edit list marks the packets that it omits with the flag D.
+    if (!line.starts_with(kPrefix) || line.find('D') != std::string_view::npos) continue;
+    const auto time_s = parse_seconds(line.substr(kPrefix.size()));
+    if (!time_s) return std::nullopt;
+    const auto duration_s = parse_seconds(line.substr(line.find(',', kPrefix.size()) + 1));
+    start_s = std::min(start_s, *time_s);
+    end_s = std::max(end_s, *time_s + duration_s.value_or(1 / fps));
+  }
+  if (end_s <= start_s) return std::nullopt;
+  return (end_s - start_s) * fps;
+}
+
+/// The count ignores edit lists, later fragments and a variable rate. `duration_s` reveals those,
+/// but may also be that of a longer audio stream, so the packets decide.
+SourceTiming correct_frame_count(const std::filesystem::path& path, SourceTiming timing,
+                                 std::optional<double> duration_s) {
+  const double fps = static_cast<double>(timing.frame_rate.numerator) /
+                     static_cast<double>(timing.frame_rate.denominator);
+  const auto differs = [&](double frame_count) {
+    return std::abs(frame_count - static_cast<double>(timing.frame_count)) > kMaxFrameCountError;
+  };
+  if (!duration_s || !differs(*duration_s * fps)) return timing;
+  if (const auto measured = measure_frame_count(path, fps); measured && differs(*measured)) {
+    timing.frame_count = std::llround(std::clamp<double>(*measured, 1, kMaxFrameCount));
+  }
+  return timing;
+}
+
+/// `count_key` is the stream entry with the number of frames, and `option` enables it.
+Result<SourceTiming> run_ffprobe(const std::filesystem::path& path, const std::string& option,
+                                 const std::string& count_key) {
   std::map<std::string, std::string> entries;
   std::string diagnostic = "it has no video stream";
-  std::ifstream output(output_path);
-  for (std::string line; std::getline(output, line); diagnostic = line) {
+  std::optional<double> duration_s;
+  for (const std::string& line : read_ffprobe_lines(
+           path, option,
+           fmt::format("stream=avg_frame_rate,r_frame_rate,duration,{}:format=duration", count_key),
+           "default=noprint_wrappers=1")) {
     const std::size_t separator = line.find('=');
-    entries.emplace(line.substr(0, separator), line.substr(separator + 1));
+    const std::string value = line.substr(separator + 1);
+    // The stream's duration precedes the container's.
+    if (line.starts_with("duration=")) {
+      if (!duration_s) duration_s = parse_seconds(value);
+      continue;
+    }
+    entries.emplace(line.substr(0, separator), value);
+    diagnostic = line;
   }
   if (diagnostic.starts_with("/usr/bin/env:")) {
     return make_error("ffprobe is not on PATH; install the package ffmpeg");
@@ -40,7 +106,9 @@ Result<SourceTiming> run_ffprobe(const std::filesystem::path& path, const std::s
   if (frame_count < 1 || frame_count > kMaxFrameCount) return make_error("{}", diagnostic);
   const std::string& average = entries["avg_frame_rate"];
   return parse_frame_rate(average == "0/0" ? entries["r_frame_rate"] : average)
-      .map([&](FrameRate rate) { return SourceTiming{frame_count, rate}; });
+      .map([&](FrameRate rate) {
+        return correct_frame_count(path, {frame_count, rate}, duration_s);
+      });
 }
 
 }  // namespace

@@ -1,0 +1,48 @@
+#include <gmock/gmock.h>
+
+#include "runtime/child_process.h"
+#include "staging/source_timing.h"
+#include "system/temporary_directory.h"
+
+namespace cuelock {
+namespace {
+
+class TimingProbe : public testing::Test {
+ protected:
+  /// Runs ffmpeg with `arguments` in the test's directory, and probes `file_name` there.
+  SourceTiming probe_output(const std::string& arguments, const std::string& file_name) {
+    const auto& path = directory_.get_path();
+    const std::string script = fmt::format("cd {:?} && ffmpeg -nostdin -v error {} {}",
+                                           path.string(), arguments, file_name);
+    reap_process(spawn_process({{"/bin/sh", "-c", script}, path / "log"}), 1min);
+    return probe_timing(path / file_name).value();
+  }
+
+  /// 5 s at 25 fps.
+  const std::string input_ = "-f lavfi -i testsrc=d=5:s=64x48:r=25 ";
+  TemporaryDirectory directory_;
+};
+
+TEST_F(TimingProbe, OmitsTheFramesBeforeAnEditList) {
+  EXPECT_EQ(probe_output(input_ + "-c:v mpeg4 -g 125", "whole.mp4"), (SourceTiming{125, {25, 1}}));
+  EXPECT_EQ(probe_output("-ss 3 -i whole.mp4 -c copy", "trimmed.mp4"), (SourceTiming{50, {25, 1}}));
+}
+
+TEST_F(TimingProbe, CountsEveryFragment) {
+  EXPECT_EQ(probe_output(input_ + "-c:v mpeg4 -g 25 -movflags frag_keyframe", "fragmented.mp4"),
+            (SourceTiming{125, {25, 1}}));
+}
+
+TEST_F(TimingProbe, KeepsTheDurationOfAVariableRate) {
+  EXPECT_EQ(probe_output(input_ + "-c:v mpeg4 -vf \"select='lt(t,1)+eq(n,124)'\" -fps_mode vfr",
+                         "variable.mkv"),
+            (SourceTiming{125, {25, 1}}));
+}
+
+TEST_F(TimingProbe, IgnoresALongerAudioStream) {
+  EXPECT_EQ(probe_output(input_ + "-f lavfi -i sine=d=8 -c:v mpeg4 -c:a flac", "audio.mkv"),
+            (SourceTiming{125, {25, 1}}));
+}
+
+}  // namespace
+}  // namespace cuelock
