@@ -34,6 +34,14 @@ void DefectCounter::add_tick(const TickDefects& defects, const SurfaceSet& prese
   if (!presented.empty()) clean_before_shutdown_ = clean_;
 }
 
+void DefectCounter::close_gaps(const SurfaceSet& dark_surfaces) {
+  counts_ = get_counts(dark_surfaces);
+  clean_ = clean_before_shutdown_ = {};
+  for (auto& before_gap : clean_before_gap_) {
+    if (before_gap) before_gap = CleanTicks();
+  }
+}
+
 DefectCounts DefectCounter::get_counts(const SurfaceSet& dark_surfaces) const {
   CleanTicks clean_in_show = clean_before_shutdown_;
   for (const SurfaceId surface : dark_surfaces.to_vector()) {

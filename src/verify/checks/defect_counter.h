@@ -38,6 +38,8 @@ class DefectCounter {
   /// The final gap of each of `dark_surfaces` counts up to the last tick that presented any
   /// surface.
   [[nodiscard]] DefectCounts get_counts(const SurfaceSet& dark_surfaces) const;
+  /// Counts the open gaps as `get_counts` does, although ticks follow.
+  void close_gaps(const SurfaceSet& dark_surfaces);
 
  private:
   /// Of the ticks without `blank_excused`.

@@ -70,6 +70,7 @@ bool SurfaceChecker::finish_recording(std::int64_t all_blank_count) {
     report_.warnings.push_back(
         fmt::format("{} was blank for the last {} ticks", name, blank_.tick_count));
   }
+  blank_ = {};
   return dark;
 }
 
@@ -150,7 +151,7 @@ void SurfaceChecker::check_blank_tick(Records records, const ExpectedFrame& expe
 /// Classifies the blank interval, usually empty, that `presented` ends.
 void SurfaceChecker::check_resumption(const JudgedRecord& presented, ShowFrame tick) {
   TickFigures& figures = report_.ticks;
-  if (!fence_ && has_startup_) {
+  if ((!fence_ && has_startup_) || (blank_.tick_count > 0 && blank_.first_tick == restart_tick_)) {
     figures.startup_tick_count = std::max(figures.startup_tick_count, blank_.tick_count);
     return;
   }

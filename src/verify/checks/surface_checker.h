@@ -26,6 +26,8 @@ class SurfaceChecker {
   /// The rig was running before the first tick, or after the last, so blanks there are defects.
   void omit_startup() { has_startup_ = false; }
   void omit_shutdown() { has_shutdown_ = false; }
+  /// A blank interval that starts at `tick` is the start-up of a restarted rig.
+  void set_restart_tick(std::optional<ShowFrame> tick) { restart_tick_ = tick; }
   /// Reports the blank ticks after the last presented frame, and returns whether they are a dark
   /// interval. The recording ends with `all_blank_count` ticks that presented no surface.
   [[nodiscard]] bool finish_recording(std::int64_t all_blank_count);
@@ -57,6 +59,7 @@ class SurfaceChecker {
   bool fence_known_ = false;
   bool has_startup_ = true;
   bool has_shutdown_ = true;
+  std::optional<ShowFrame> restart_tick_;
   BlankInterval blank_;
 };
 

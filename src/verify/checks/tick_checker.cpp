@@ -41,6 +41,7 @@ void TickChecker::check_tick(const ClosedTick& tick, std::int64_t dropped_count)
   const LocalTime start = tick.presented_at - tick.lateness;
   const bool stalled = stalls_.measure_overlap({start - (kStallReachTicks * period), start}) > 0ns;
 
+  track_rig_restart(tick);
   TickDefects defects;
   check_order(tick, dropped_count, defects);
   const SurfaceSet presented = check_surfaces(tick, stalled, defects);
@@ -55,10 +56,39 @@ void TickChecker::check_tick(const ClosedTick& tick, std::int64_t dropped_count)
     defects.late = tick.lateness > period;
     report_.ticks.max_lateness = std::max(report_.ticks.max_lateness, tick.lateness);
   }
-  all_defects_.add_tick(defects, presented, false);
+  if (restarted_surfaces_) {
+    for (const SurfaceId surface : presented.to_vector()) restarted_surfaces_->insert(surface);
+  }
+  const bool is_startup = restarted_surfaces_ == presented;
+  all_defects_.add_tick(defects, presented, is_startup);
   defects.late =
       defects.late && tick.lateness - stalls_.measure_overlap({start, tick.presented_at}) > period;
-  defects_outside_stalls_.add_tick(defects, presented, stalled);
+  defects_outside_stalls_.add_tick(defects, presented, stalled || is_startup);
+}
+
+void TickChecker::track_rig_restart(const ClosedTick& tick) {
+  if (!tick.muted && std::exchange(restarted_surfaces_, std::nullopt)) {
+    for (SurfaceChecker& surface : surfaces_) surface.set_restart_tick(std::nullopt);
+  }
+  if (!tick.muted || !sink_restarted_ || !last_tick_) return;
+  if (std::ranges::none_of(report_.performances, [&](const RecordedPerformance& performance) {
+        return performance.contains(*last_tick_);
+      })) {
+    const SurfaceSet dark_surfaces = finish_surfaces();
+    all_defects_.close_gaps(dark_surfaces);
+    defects_outside_stalls_.close_gaps(dark_surfaces);
+  }
+  restarted_surfaces_.emplace();
+  for (SurfaceChecker& surface : surfaces_) surface.set_restart_tick(tick.tick);
+}
+
+SurfaceSet TickChecker::finish_surfaces() {
+  SurfaceSet dark_surfaces;
+  for (SurfaceId surface; surface.value < surfaces_.size(); ++surface) {
+    if (surfaces_[surface.value].finish_recording(all_blank_count_)) dark_surfaces.insert(surface);
+  }
+  all_blank_count_ = 0;
+  return dark_surfaces;
 }
 
 void TickChecker::begin_recording(ShowFrame first_tick) {
@@ -82,10 +112,7 @@ void TickChecker::finish_recording(LogIndex release_index) {
   sink_restarted_ = true;
   advance_release(release_index);
   interpreter_.apply_unreleased_entries();
-  SurfaceSet dark_surfaces;
-  for (SurfaceId surface; surface.value < surfaces_.size(); ++surface) {
-    if (surfaces_[surface.value].finish_recording(all_blank_count_)) dark_surfaces.insert(surface);
-  }
+  const SurfaceSet dark_surfaces = finish_surfaces();
   report_.ticks.defects = all_defects_.get_counts(dark_surfaces);
   report_.ticks.defects_outside_stalls = defects_outside_stalls_.get_counts(dark_surfaces);
   const auto missed_entries = report_missed_cues(evidence_, interpreter_, presentation_, report_);

@@ -23,6 +23,10 @@ class TickChecker {
 
  private:
   void begin_recording(ShowFrame first_tick);
+  /// Treats the blank ticks around a restart of the rig as its shutdown and its start-up.
+  void track_rig_restart(const ClosedTick& tick);
+  /// Reports each surface's blank ticks since its last frame, and returns the dark surfaces.
+  SurfaceSet finish_surfaces();
   void advance_release(LogIndex release_index);
   /// Compares the frames of the logged requests with those of the recording.
   void check_coverage(const std::set<LogIndex>& missed_entries);
@@ -61,6 +65,8 @@ class TickChecker {
   /// The recorded ticks after `last_presented_tick_`.
   std::int64_t all_blank_count_ = 0;
   bool sink_restarted_ = false;
+  /// While the mute of a restarted rig lasts, the surfaces that were presented since the restart.
+  std::optional<SurfaceSet> restarted_surfaces_;
 };
 
 }  // namespace cuelock::verify
