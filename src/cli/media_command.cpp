@@ -54,12 +54,12 @@ class ProgressBar {
 Result<LocalPlayers> load_local_players(const std::filesystem::path& directory) {
   auto config = load_client_config(directory);
   if (!config) return tl::unexpected(config.error());
+  // The media belongs to a host, whichever node runs there now.
+  apply_host_table(*config, {});
   if (config->profile == DirectoryProfile::kOperator) {
     // There, all players share the one copy of the media that `verify` reads.
     return LocalPlayers{*config, {config->rig.get_player(SurfaceId(), 0)}};
   }
-  // The media belongs to a host, whichever node runs there now.
-  apply_host_table(*config, {});
   auto nodes = config->list_local_nodes();
   if (!nodes) return tl::unexpected(nodes.error());
   std::erase_if(*nodes, [&](NodeId node) { return config->rig.get_role(node) != Role::kPlayer; });

@@ -159,6 +159,14 @@ def test_status_finds_a_voter_whose_replacement_was_lost(cluster_directory):
         )
 
 
+def test_operator_stages_its_own_copy_while_the_first_player_is_on_a_spare(cluster_directory):
+    directory = generate_rig_with_outdated_cache(cluster_directory) / "operator"
+    (directory / "replacements.toml").write_text(ASSIGNMENT.replace("wall-b", "wall-a"))
+    version = stage_assets(directory, ["intro"])
+    (directory / "replacements.toml").unlink()
+    run_cuelock("media", "verify", version, "--cluster", directory)
+
+
 def test_operator_forgets_a_replacement_that_most_voters_lack(cluster_directory):
     hosts = generate_rig_with_outdated_cache(cluster_directory)
 
