@@ -17,6 +17,7 @@ import pytest
 from harness import faults, media
 from harness.background import start_cuelock
 from harness.cluster import BINARY, COMMAND_TIMEOUT_S, Cluster, run_cuelock
+from harness.known_bugs import assert_bug_absent, expect_known_bug
 from harness.manual import list_blocks
 from harness.replacement import wait_for_maintenance_port
 from harness.waiting import wait_until
@@ -181,6 +182,20 @@ def test_operator_forgets_a_replacement_that_most_voters_lack(cluster_directory)
         with start_cuelock(cluster_directory, "node", hosts / "control-2", "voter-1"):
             wait_until(lambda: is_listening("127.0.2.12"), "voter-1")
             wait_until(lambda: not is_assignment_kept(), "the removal of the assignment")
+
+
+@expect_known_bug("restore-leaves-later-assignments")
+def test_spare_does_not_take_a_voter_that_the_log_never_moved(cluster):
+    start_nodes(cluster, cluster.nodes)
+    # As after a restore of the other hosts from backups that predate this replacement.
+    (cluster.directory / "data/spare-0/voter-0.1").mkdir(parents=True)
+    cluster.start_nodes(["spare-0"])
+
+    def is_idle(name):
+        return "is idle" in cluster.get_log_path(name).read_text()
+
+    wait_until(lambda: is_idle("spare-0") or is_idle("voter-0"), "an idle host")
+    assert_bug_absent(not is_idle("voter-0"), "the spare has replaced voter-0")
 
 
 @pytest.mark.parametrize("name, command", [("versions", "media list"), ("data/voter-0", "nodes")])
