@@ -22,7 +22,7 @@ Counting every gap above 2 ticks as a violation blames the protocol when both pl
 Counting the blank ticks that had a record still blames it when a restarted player sends mismatching
 records while it catches up. The rule needs both: more than 2 blank ticks with a timely record, and at
 most 2 without. It remains a check of timing. A standby that can send but not receive, while its
-partner fails, can trigger it.
+partner fails, [used to trigger it](bugs/slow-takeover-blames-standby.md).
 
 ## Speed
 

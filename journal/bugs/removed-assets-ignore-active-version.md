@@ -7,11 +7,13 @@ removed asset, although its activation removes that one.
 
 **Cause.** Staging compared only with the last staged version.
 
-**Fix.** `media stage` asks the cluster for the active version, and compares with both. Comparing with every version on the
-machine was rejected: the initial one cannot be deleted, so every run would list the sample assets.
+**Fix.** `media stage` also compares with the active version. It asks the cluster first. That alone left the bug on a player's host,
+which has no token, and while the cluster is stopped. So players note the version that they play in `active-media.toml`. Without
+an answer or that file, staging compares with every version on the machine. Doing so always was rejected: the initial one cannot be
+deleted, so every run would list the sample assets.
 
-**Cost.** One status request, which waits for its timeouts if the hosts are unreachable. While the cluster is stopped, and on a
-player's host, which has no token, the line still compares only with the last staged version; the manual says so. An
-activation that would [empty a playing layer](activation-empties-playing-layer.md) is refused in any case.
+**Cost.** One status request, which waits for its timeouts if the hosts are unreachable. The file is not synced, so that a slow disk
+delays no player's media thread. It is outdated if all players of the machine were down during an activation, until one runs.
 
-**Test.** `test_stage_names_the_assets_that_the_active_version_would_lose`. The stopped cluster is an expected failure beside it.
+**Tests.** `RemovedAssets`, `test_stage_names_the_assets_that_the_active_version_would_lose`,
+`test_stage_names_the_active_versions_assets_without_a_cluster` and `test_stage_without_a_cluster_omits_assets_of_inactive_versions`.

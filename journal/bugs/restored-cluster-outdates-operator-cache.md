@@ -6,11 +6,12 @@ other commands named the wrong host.
 
 **Cause.** The cache was only ever merged upward.
 
-**Fix.** `replace`, `restart`, `collect` and `preflight` discard an operator directory's cache if most voters answer and
-no host knows one of its assignments. A node's own file stays, because it is part of that node's backup.
+**Fix.** A command discards an operator directory's cache if most voters answer and no host knows one of its assignments. A node's
+own file stays, because it is part of that node's backup. At first only `replace`, `restart`, `collect` and `preflight` did so, and
+another model tester found `nodes` outdated. Now `nodes` does too, and every HTTP command once a node fails to answer.
 
-**Cost.** Until one of those commands has run, the others use the outdated cache. If only unreachable hosts know a new
-assignment, it is forgotten until one answers.
+**Cost.** In an operator's directory with a cached replacement, `nodes` waits about 0.5 s for a dead host. If only unreachable hosts
+know a new assignment, it is forgotten until one answers.
 
-**Test.** `test_operator_forgets_a_replacement_that_most_voters_lack`. `test_nodes_omits_a_replacement_that_most_voters_lack` is the expected failure
-of the outdated cache.
+**Tests.** `test_operator_forgets_a_replacement_that_most_voters_lack`, `test_nodes_omits_a_replacement_that_most_voters_lack` and
+`test_status_finds_a_voter_whose_replacement_was_lost`.

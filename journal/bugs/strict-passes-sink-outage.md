@@ -14,6 +14,6 @@ later request belongs to that performance. Once the next has started, the sink m
 a restart of the rig. The second version required that in the running performance too, and so passed a crash of the whole rig.
 
 **Cost.** Without a `performance end`, an outage after the last request passes, as does a crash of the whole rig in a past
-performance. A cue after the morning's restart fails `--strict` until the next performance starts.
+performance. A cue after a shutdown of [under 4 hours](line-check-makes-night-an-outage.md) fails `--strict` until the next performance starts.
 
 **Tests.** `RecordedShow.StrictFailsIfTheSinkWasDownDuringAPerformance` and `InterruptedPerformance`.
