@@ -18,7 +18,17 @@ answer is `unconfirmed`. The latency was not measured.
 
 **Open.** An `Outcome` is still answered at its commit. If the cue's frame is blank after the sink has reported its result
 and before it hears of the `Outcome`, and every voter then loses its disk, a retry gets `unconfirmed`. The same holds if
-the sink restarts first. The cue is in effect. A fix would hold every acknowledgement for a second round, until the sink has stored the
-`Outcome`; it was not built.
+the sink restarts first. The cue is in effect.
 
 **Tests.** `ErasedVotersTest`, and `test_erased_voters.py`, which no longer waits 1 s. `KnownBugErasedVotersTest` has the open case.
+
+**Failed attempt.** [This patch](../experiments/released-outcome.patch) releases each `Outcome` in a round of its own, and answers after that.
+The open case then passed, and so did 200 seeds. But `AcknowledgedCueSurvivesEveryVotersDiskAndARestartOfTheSink` failed: the rig was not ready
+after its restart. At each answer the sink's marker is now ahead of its disk again, which is [a worse bug](sink-restart-loses-last-cues.md).
+In two alternating runs of 30 cues at 8 surfaces, on a busy host and with `-O1`, the median acknowledgement rose from 4.4 and 4.8 ms to 10.2 and 10.6 ms.
+
+Waiting for the sink's sync as well should repair that test, and was not built. It would add that sync to every answer, and make a cue `unconfirmed`
+whenever the sink fails between the two rounds. The bug would remain for a slow or failing disk of the sink, which must not block the show.
+
+Storing the results on the sink alone cannot work. It may have reported a confirmation and then its revocation, and only the lost disks knew which
+one was logged.

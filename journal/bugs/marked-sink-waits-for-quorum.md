@@ -1,13 +1,13 @@
 # A sink with a valid marker stayed dark without a quorum
 
-Fixed if one voter or most players run. A regression from [the check for stale markers](stale-sink-marker.md), found by an
+Fixed if most players run, or one voter and [half of them](isolated-sink-starts-era.md). A regression from [the check for stale markers](stale-sink-marker.md), found by an
 independent model tester of the core.
 
 **Symptom.** Every process was killed. The sink and the players restarted, with one voter of three or with none, and the sink did not present.
 
 **Cause.** Only a running clock or a majority of the voters confirmed a marker, with no timeout.
 
-**Fix.** After 500 ms, one voter suffices, or most of the players, if none knows of a later tick. For that, each player keeps a
+**Fix.** After 500 ms, one voter and half of the players suffice, or most of the players, if none knows of a later tick. For that, each player keeps a
 marker with the era and the last tick that it has heard of. One player that took part in a later run reveals a stale marker,
 even against a voter that missed that run.
 

@@ -1,14 +1,20 @@
-# Open: a replaced sink can leave its successor muted
+# A replaced sink could leave its successor muted
 
-**Found by** the simulator (seeds 50004406 and 50009886), and diagnosed from their traces by an independent model reviewer.
+Fixed. **Found by** the simulator (seeds 50004406, 50009886, 60001384 and 60017422). An independent model reviewer diagnosed the first two.
 
-**Symptom.** The sink is replaced. Its old host restarts, and several hosts reboot and forget the replacement before the spare has the time. The spare
-continues the old era, but is muted although nobody asked for it. A restore ends that.
+**Symptom.** The sink was replaced. Its old host restarted, and several hosts rebooted and forgot the replacement before the spare had the time. The spare
+continued the old era, but was muted although nobody had asked for it.
 
-**Cause.** The old sink starts an era of its own, and sends that era's mute to the voters. `OutputControl::observe_clock_start` keeps a register of a later era,
-which is the fix of [a new sink that undid a mute](new-sink-repeats-mute-of-era.md). So this is a regression of that fix.
+**Cause.** The old sink started an era of its own, and sent that era's mute to the voters. `OutputControl::observe_clock_start` kept any register of a later era,
+which is the fix of [a new sink that undid a mute](new-sink-repeats-mute-of-era.md). So this was a regression of that fix.
 
-**Why it is open.** No fix was built. Clearing that mute could unmute the rig, because the old sink's write may have replaced an operator's mute without a
-trace. The earlier bug could undo an acknowledged mute, which is worse, so its fix stays.
+**Fix.** The register keeps the last command beneath the mute of a restart, and every node stores and merges both. The successor ends a later era's mute unless
+a command is of a later era too, and the kept command then applies. A sink that keeps the mute of an era that its own host has lost raises that write's version
+by 1 ns. The write then counts as a command, so no replacement ends a mute that the operator has seen.
 
-**Expected failure.** `KnownBugSeedTest`.
+**Rejected.** Clearing the mute without that copy could undo an operator's mute, which the old sink's write had replaced. Voters could refuse the writes of a
+replaced sink, but one that has missed the replacement would still pass them on.
+
+**Cost.** One more write in each copy of the registers while the mute of a restart is in force.
+
+**Tests.** `ReplacedSinkMuteTest` and `OutputRegisters.MuteOfARestartHidesTheLastCommandOnlyUntilItsEraContinues`.

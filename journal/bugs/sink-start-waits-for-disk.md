@@ -23,3 +23,5 @@ cluster file, key or identity file cannot be read.
 **Cost.** If no other node has the log, the stage is dark for at least 2 s and a second read. Such a start loses what a sink with an erased disk loses: the alarm `cue_missed` of earlier cues.
 
 **Tests.** `test_hung_sink_disk.py`, where the sink without its marker is an expected failure.
+
+No fix was tried for the sink without its marker.

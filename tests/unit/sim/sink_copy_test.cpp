@@ -58,6 +58,19 @@ TEST_F(KnownBugSinkCopyTest, AcknowledgedCueSurvivesEveryVotersDiskIfTheSinksDis
                           journal_path);
 }
 
+TEST_F(KnownBugSinkCopyTest, ServiceChangeSurvivesEveryVotersDiskAndARestartOfTheSink) {
+  get_disk(sink_).delay_syncs(8ms, 8ms, 100ms);
+  ASSERT_THAT(send_request(make_request(ServiceChange{kSurface0, false})), is_acknowledged());
+  cut_power(nodes_);
+  erase_disks(voters_);
+  start_nodes(nodes_);
+  advance_time(3s);
+  const std::string journal_path = "journal/bugs/sink-restart-loses-last-cues.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_status(get_leader()).out_of_service.contains(kSurface0))
+                              << journal_path,
+                          journal_path);
+}
+
 class UnreadableSinkLogTest : public SinkCopyTest {
  protected:
   /// Every voter has lost the last cue, and the sink has failed to read its log after a reboot.
