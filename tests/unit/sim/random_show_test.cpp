@@ -1,7 +1,5 @@
 #include "sim/random_show.h"
 
-#include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <sstream>
@@ -41,28 +39,9 @@ INSTANTIATE_TEST_SUITE_P(FormerlyFailingSeeds, RandomSeedTest,
                          testing::Values(20005048, 20011350, 20045026, 20052404, 20064886, 20068771,
                                          20004740, 20014636, 20034363, 20042391, 20055980, 30013242,
                                          30037847, 30045940, 30048479, 30075494, 30049821, 30084843,
-                                         50047663, 50055426),
+                                         50047663, 50055426, 50004406, 50009886, 60001384,
+                                         60017422),
                          testing::PrintToStringParamName());
-
-/// A seed, a part of its violation, and the page of its bug.
-class KnownBugSeedTest : public testing::TestWithParam<std::tuple<int, std::string, std::string>> {
-};
-
-TEST_P(KnownBugSeedTest, ShowPasses) {
-  const auto& [seed, violation, journal_path] = GetParam();
-  const auto coverage = run_random_show(seed, nullptr);
-  if (!coverage) {
-    ASSERT_THAT(coverage.error().message, testing::HasSubstr(violation));
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(coverage) << journal_path, journal_path);
-}
-
-INSTANTIATE_TEST_SUITE_P(
-    Seeds, KnownBugSeedTest,
-    testing::Values(std::tuple(50004406, "muted=true, which no current",
-                               "journal/bugs/replaced-sink-mutes-successor.md"),
-                    std::tuple(50009886, "muted=true, which no current",
-                               "journal/bugs/replaced-sink-mutes-successor.md")));
 
 TEST(RandomShowTest, ShortArenaShowPasses) {
   const auto coverage = run_arena_show(1, 10s, nullptr);
