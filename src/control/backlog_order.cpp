@@ -28,9 +28,12 @@ void sort_by_arrival(std::vector<ControlAttempt>& attempts) {
       const auto last_time = sorted.empty() ? kDistantPast : sorted.rbegin()->first;
       time = std::clamp(last_time, arrival.get_earliest(), time);
     }
-    auto& stream_time = stream_times.try_emplace(arrival.stream_id, kDistantPast).first->second;
-    stream_time = std::max(stream_time, time);
-    sorted.emplace(stream_time, std::move(attempt));
+    // The datagrams of all sockets share stream 0. Their times are exact, and ascend per socket.
+    if (arrival.stream_id != 0) {
+      auto& stream_time = stream_times.try_emplace(arrival.stream_id, kDistantPast).first->second;
+      time = stream_time = std::max(stream_time, time);
+    }
+    sorted.emplace(time, std::move(attempt));
   }
   std::ranges::move(std::views::values(sorted), std::back_inserter(attempts));
 }

@@ -75,6 +75,13 @@ TEST_F(BacklogOrderTest, CommandFollowsADatagramThatWasReadEarlier) {
   EXPECT_THAT(sort_verbs(), ElementsAre(kStop, kGo));
 }
 
+TEST_F(BacklogOrderTest, DatagramsOfTwoSocketsKeepTheirOwnTimes) {
+  read_datagram(kPause, 20ms);
+  read_datagram(kStop, 240ms);
+  read_datagram(kGo, 60ms);
+  EXPECT_THAT(sort_verbs(), ElementsAre(kPause, kGo, kStop));
+}
+
 TEST_F(BacklogOrderTest, NoCommandIsMovedBeforeAPanic) {
   read_stream({kGo, kQuery}, 270ms);
   read_datagram(kPanic, 170ms);
