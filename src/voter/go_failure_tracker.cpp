@@ -1,12 +1,6 @@
 #include "voter/go_failure_tracker.h"
 
 namespace cuelock {
-namespace {
-
-/// The copy of a backup console may have arrived this much earlier.
-constexpr Duration kBackupCopyLead = 500ms;
-
-}  // namespace
 
 void GoFailureTracker::observe_frame(ShowFrame frame) {
   if (!failure_ || failure_->received_frame) return;
@@ -17,15 +11,15 @@ void GoFailureTracker::observe_frame(ShowFrame frame) {
 void GoFailureTracker::follow_ledger(LogIndex decision_index) {
   if (!failure_) return;
   // The log may have had the original before this GO was submitted. A new leader can replace an
-  // uncommitted one, so it is looked up again once its index is committed.
-  auto& original_index = failure_->original_index;
-  const auto is_committed = [&] { return original_index && *original_index <= decision_index; };
-  if (is_committed()) original_index = find_original(*failure_);
-  if (is_committed() || is_resolved(*failure_, decision_index)) failure_.reset();
+  // uncommitted one.
+  const auto last_index = std::min(decision_index, ledger_.get_state().last_go_index);
+  const bool is_copy = failure_->received_frame &&
+                       std::exchange(failure_->searched_index, last_index) != last_index &&
+                       find_original(*failure_).value_or(last_index + 1) <= last_index;
+  if (is_copy || is_resolved(*failure_, decision_index)) failure_.reset();
 }
 
 std::optional<LogIndex> GoFailureTracker::find_original(const Failure& failure) const {
-  if (!failure.received_frame) return std::nullopt;
   const auto& frame_rate = context_.rig.frame_rate;
   const auto last_frame =
       *failure.received_frame + frame_rate.count_frames(failure.interval.latest - failure.arrival);
@@ -53,10 +47,7 @@ bool GoFailureTracker::is_resolved(const Failure& failure, LogIndex decision_ind
     previous_index = std::max(previous_index, record->log_index);
   }
   if (!state.last_go || state.last_go_index <= previous_index) return false;
-  const bool has_backup =
-      state.shows.get_loaded()->find_console_group(failure.decision.console) != nullptr;
   const auto& last_go = ledger_.get_requests().read_record(*state.last_go);
-  if (has_backup) return is_recent(last_go, kBackupCopyLead);
   return failure.received_frame &&
          last_go.received_frame - *failure.received_frame >=
              context_.rig.frame_rate.count_frames(failure.interval.latest - failure.arrival);

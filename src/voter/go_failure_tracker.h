@@ -6,7 +6,7 @@
 namespace cuelock {
 
 /// Keeps the last GO that this voter has answered without a decision of the log, until the log
-/// decides that request or has a later GO.
+/// decides that request, has the GO that it copies, or has a later GO.
 class GoFailureTracker {
  public:
   struct Failure {
@@ -18,8 +18,8 @@ class GoFailureTracker {
     LogIndex previous_go_index;
     /// When the GO may really have arrived. An expired one has an earlier `arrival`.
     Arrival interval;
-    /// The entry, when last looked up, of another console's GO that this one copies.
-    std::optional<LogIndex> original_index = LogIndex();
+    /// No GO up to this entry is the original of which this one is a copy.
+    LogIndex searched_index;
   };
 
   GoFailureTracker(const NodeContext& context, const Ledger& ledger)
@@ -36,6 +36,7 @@ class GoFailureTracker {
   }
 
  private:
+  /// Requires a `received_frame`.
   [[nodiscard]] std::optional<LogIndex> find_original(const Failure& failure) const;
   [[nodiscard]] bool is_resolved(const Failure& failure, LogIndex decision_index) const;
 

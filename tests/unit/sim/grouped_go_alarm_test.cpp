@@ -72,5 +72,16 @@ TEST_F(GroupedGoAlarmTest, UncommittedGoIsNoOriginal) {
   EXPECT_TRUE(has_go_alarm());
 }
 
+TEST_F(GroupedGoAlarmTest, OnlyTheGroupsEarlierGoClearsTheAlarmOfAVoterThatCatchesUp) {
+  for (const std::string console : {"other", "main"}) {
+    drop_messages(nodes_, {follower_}, [](const Message&) { return true; }, 800ms);
+    send_go(console);
+    advance_time(600ms);
+    submit_expired_go();
+    advance_time(1s);
+    EXPECT_EQ(has_go_alarm(), console == "other");
+  }
+}
+
 }  // namespace
 }  // namespace cuelock::sim
