@@ -210,8 +210,9 @@ void Sequencer::chase_timecode(const TimecodeTracker& tracker) {
   append_operation(stamp_anchors(std::move(anchors), frame, inputs));
 }
 
-void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters) {
+void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters, LocalTime outage_start) {
   observe_health(healthy_voters);
+  outage_start_ = outage_start;
   if (!is_accepting()) queued_requests_.clear();
   if (is_batch_due(commit_index)) stamp_batch();
   if (is_round_open()) check_unreleased_requests();
@@ -266,7 +267,10 @@ StampInputs Sequencer::get_stamp_inputs() const {
           media_table_,
           snapshots_,
           voter_failure_time_ ? clock_.get_frame_at(*voter_failure_time_).value_or(ShowFrame())
-                              : ShowFrame()};
+                              : ShowFrame(),
+          outage_start_ > context_.now - kRetryWindow
+              ? clock_.get_frame_at(outage_start_).value_or(ShowFrame())
+              : ShowFrame()};
 }
 
 LogIndex Sequencer::append_operation(Operation operation) {

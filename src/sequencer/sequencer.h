@@ -29,7 +29,8 @@ class Sequencer {
   void receive_report(NodeId sender, const ReleaseReport& report);
   void log_takeovers(const SinkStatus& status);
   void chase_timecode(const TimecodeTracker& tracker);
-  void poll(LogIndex commit_index, VoterSet healthy_voters);
+  /// `outage_start` is Gateway::get_outage_start.
+  void poll(LogIndex commit_index, VoterSet healthy_voters, LocalTime outage_start);
 
   [[nodiscard]] Term get_term() const { return request_.round.term; }
   [[nodiscard]] bool is_accepting() const;
@@ -95,6 +96,7 @@ class Sequencer {
   std::vector<LocalTime> healthy_times_ = std::vector(context_.rig.voter_count, context_.now);
   /// The start of the last outage of a voter.
   std::optional<LocalTime> voter_failure_time_;
+  LocalTime outage_start_ = kDistantPast;
   LocalTime presenting_time_ = kDistantPast;
 };
 

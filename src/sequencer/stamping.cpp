@@ -134,10 +134,14 @@ std::optional<Refusal> refuse_duplicate(StampedRequest& stamped,
                                         std::optional<Command>& numbered_go,
                                         const StampInputs& inputs) {
   const auto show_inputs = inputs.ledger.get_show_inputs();
-  const auto failure_frame =
-      can_be_retried(stamped.request) ? inputs.voter_failure_frame : ShowFrame();
-  const auto duplicate =
-      inputs.ledger.get_state().go_filter.find_original(stamped, show_inputs.show, failure_frame);
+  const auto& filter = inputs.ledger.get_state().go_filter;
+  const bool may_be_retry = can_be_retried(stamped.request);
+  auto failure_frame = may_be_retry ? inputs.voter_failure_frame : ShowFrame();
+  auto duplicate = filter.find_original(stamped, show_inputs.show, failure_frame);
+  if (!duplicate && may_be_retry && inputs.outage_frame != ShowFrame()) {
+    failure_frame = inputs.outage_frame;
+    duplicate = filter.find_original(stamped, show_inputs.show, failure_frame);
+  }
   if (!duplicate) return std::nullopt;
   stamped.target_index = duplicate->original_index;
   if (!duplicate->undone_cue_number.empty()) {

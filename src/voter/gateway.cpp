@@ -80,6 +80,9 @@ Gateway::Attempt Gateway::take_waiting_attempt() {
 }
 
 std::vector<ForwardedRequests> Gateway::poll(const View& view) {
+  if (view_.unavailability != RefusalReason::kNone &&
+      context_.now - available_time_ >= kUnavailabilityGrace)
+    outage_start_ = available_time_;
   if (view.unavailability == RefusalReason::kNone) available_time_ = context_.now;
   admission_.observe_log(ledger_.get_requests().size(), ledger_.get_state().undecided.size());
   admit_waiting_attempts();

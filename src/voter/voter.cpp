@@ -202,7 +202,8 @@ void Voter::process_requests() {
   level_replicator_.poll();
   if (sequencer_) {
     sequencer_->chase_timecode(timecode_);
-    sequencer_->poll(raft_.get_commit_index(), raft_.get_healthy_voters());
+    sequencer_->poll(raft_.get_commit_index(), raft_.get_healthy_voters(),
+                     gateway_.get_outage_start());
   }
   advance_snapshot();
 }

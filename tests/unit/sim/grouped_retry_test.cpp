@@ -1,0 +1,62 @@
+// A console of a group retries its copy of a GO through an outage of the whole cluster.
+
+#include "sim/show_scenario.h"
+
+namespace cuelock::sim {
+namespace {
+
+class GroupedRetryTest : public ShowScenario {
+ protected:
+  void SetUp() override {
+    ShowScenario::SetUp();
+    load_list(make_list(4));
+    advance_time(1s);
+    ASSERT_THAT(send_request(make_transport(TransportVerb::kGo, {}, "main")), is_acknowledged());
+  }
+
+  /// Sends the backup's GO until the log has answered it.
+  Reply retry_copy(NodeId voter) {
+    const auto copy = make_transport(TransportVerb::kGo, {}, "backup");
+    while (true) {
+      advance_time(100ms);
+      auto reply = send_request(copy, voter);
+      if (reply.log_index != LogIndex()) return reply;
+    }
+  }
+
+  void separate_voters(Duration duration) {
+    cluster_->get_network().add_fault(voters_, voters_, kLinkDown, duration);
+  }
+};
+
+TEST_F(GroupedRetryTest, RetryAfterALossOfQuorumIsADuplicate) {
+  const auto follower = list_followers().front();
+  separate_voters(750ms);
+  EXPECT_THAT(retry_copy(follower), is_refused(RefusalReason::kDuplicateGo));
+}
+
+TEST_F(GroupedRetryTest, RetryIsADuplicateAlthoughAVoterStaysDown) {
+  const auto followers = list_followers();
+  kill_nodes({followers[0]});
+  separate_voters(1500ms);
+  advance_time(100ms);
+  const auto copy = make_transport(TransportVerb::kGo, {}, "backup");
+  ASSERT_THAT(send_request(copy, followers[1]), is_refused(RefusalReason::kNoQuorum));
+  advance_time(2500ms);
+  EXPECT_THAT(send_request(copy, followers[1]), is_refused(RefusalReason::kDuplicateGo));
+}
+
+TEST_F(GroupedRetryTest, RetryAfterAnOutageOfTheSinkIsADuplicate) {
+  isolate_nodes({sink_}, 1500ms);
+  advance_time(300ms);
+  EXPECT_THAT(retry_copy(voters_[0]), is_refused(RefusalReason::kDuplicateGo));
+}
+
+TEST_F(GroupedRetryTest, GoFromLongBeforeTheOutageHasNoLateCopy) {
+  advance_time(600ms);
+  separate_voters(750ms);
+  EXPECT_THAT(retry_copy(voters_[0]), is_acknowledged());
+}
+
+}  // namespace
+}  // namespace cuelock::sim
