@@ -44,6 +44,16 @@ struct Press {
     }
     return result;
   }
+  /// What it runs once it is accepted. A restored layer counts as a play.
+  [[nodiscard]] std::vector<Step> list_steps() const {
+    if (operation.verb == TransportVerb::kActions) return {{.actions = operation.actions}};
+    const auto& resolved = logged->get_operations()[index];
+    std::vector<Step> steps(1);
+    for (const auto& restored : resolved.layers)
+      steps[0].actions.push_back({ActionType::kPlay, restored.surfaces, restored.layer});
+    std::ranges::copy(resolved.steps, std::back_inserter(steps));
+    return steps;
+  }
   [[nodiscard]] const std::string& get_console() const { return logged->stamped.request.console; }
   [[nodiscard]] bool has_generated_id() const {
     const auto& id = logged->stamped.request.request_id;
@@ -78,7 +88,7 @@ struct Press {
 /// A surface, a layer, and what an action sets on it.
 using Target = std::tuple<SurfaceId, std::size_t, std::string_view>;
 
-std::vector<Target> list_targets(const Press& press) {
+std::vector<Target> list_targets(const std::vector<Action>& actions) {
   using enum ActionType;
   static const std::map<ActionType, std::vector<std::string_view>> kProperties{
       {kPlay, {"clip", "position", "paused", "opacity"}},
@@ -89,7 +99,7 @@ std::vector<Target> list_targets(const Press& press) {
       {kFade, {"opacity"}},
       {kLevel, {"level"}}};
   std::vector<Target> targets;
-  for (const auto& action : press.operation.actions) {
+  for (const auto& action : actions) {
     for (const auto surface : action.surfaces.to_vector()) {
       for (const auto property : kProperties.at(action.type))
         targets.emplace_back(surface, action.layer, property);
@@ -213,6 +223,9 @@ class DuplicateRules {
     bool requires_number = false;
     /// Every undoing command of that console has fired a later cue of the GO's list.
     bool is_forward = true;
+    bool has_stop = false;
+    bool has_moved_playhead = false;
+    bool is_confirmed = false;
   };
   struct Write {
     LogIndex index;
@@ -245,19 +258,21 @@ class DuplicateRules {
   void record_run(const Press& press, bool is_new) {
     const auto& logged = *press.logged;
     const auto& console = press.get_console();
+    for (const auto& step : press.list_steps()) {
+      const auto frame = logged.first_assigned_frame + step.offset_frames;
+      const bool runs_soon =
+          std::abs(frame - logged.stamped.received_frame) <= frame_rate_.count_frames(kGroupWindow);
+      for (const auto& target : list_targets(step.actions)) {
+        std::erase_if(writes_[target], [&](const auto& entry) {
+          return runs_soon && entry.first != console && entry.second.frame <= frame;
+        });
+        auto& write = writes_[target][console];
+        write = {logged.position.index, std::max(write.frame, frame)};
+      }
+    }
     if (press.operation.verb != TransportVerb::kActions) {
       last_command_indexes_[console] = logged.position.index;
       return;
-    }
-    const bool runs_soon = std::abs(logged.first_assigned_frame - logged.stamped.received_frame) <=
-                           frame_rate_.count_frames(kGroupWindow);
-    for (const auto& target : list_targets(press)) {
-      std::erase_if(writes_[target], [&](const auto& entry) {
-        return runs_soon && entry.first != console &&
-               entry.second.frame <= logged.first_assigned_frame;
-      });
-      auto& write = writes_[target][console];
-      write = {logged.position.index, std::max(write.frame, logged.first_assigned_frame)};
     }
     for (auto& original : originals_) {
       if (is_new && original.press.has_same_command(press) &&
@@ -272,11 +287,31 @@ class DuplicateRules {
     const auto& console = copy.get_console();
     return original.replacing_consoles.contains(console) ||
            last_command_indexes_[console] >= index ||
-           std::ranges::any_of(list_targets(copy), [&](const Target& target) {
+           std::ranges::any_of(list_targets(copy.operation.actions), [&](const Target& target) {
              const auto write = writes_[target].find(console);
              return write != writes_[target].end() && write->second.index >= index &&
                     write->second.frame >= copy.get_at_frame();
            });
+  }
+
+  /// The console of `go` has fired another cue of its list, by `verb`. Only what is still undone
+  /// after that lets `go` fire again.
+  void repair_go(Original& go, TransportVerb verb) {
+    const auto is_overwritten = [&](const std::string& console) {
+      return std::ranges::any_of(go.press.list_steps(), [&](const Step& step) {
+        return std::ranges::any_of(list_targets(step.actions), [&](const Target& target) {
+          const auto write = writes_[target].find(console);
+          return write != writes_[target].end() &&
+                 write->second.index > go.press.logged->position.index;
+        });
+      });
+    };
+    for (auto& [console, undo] : go.undos) undo.has_moved_playhead &= verb == TransportVerb::kStart;
+    std::erase_if(go.undos, [&](const auto& entry) {
+      const auto& [console, undo] = entry;
+      return undo.is_confirmed || (undo.requires_number && !undo.has_stop &&
+                                   !undo.has_moved_playhead && !is_overwritten(console));
+    });
   }
 
   void undo_gos(const Press& press, const Show& show) {
@@ -284,10 +319,9 @@ class DuplicateRules {
     const auto verb = press.operation.verb;
     const auto [surfaces, layers] = press.collect_clip_layers();
     for (auto& go : originals_) {
-      // After a console's next GO, only a stop that it has not copied lets its earlier ones repeat.
       if (fires_cue(verb) && go.press.get_console() == press.get_console() &&
           go.press.operation.list == press.operation.list)
-        std::erase_if(go.undos, [](const auto& entry) { return entry.second.requires_number; });
+        repair_go(go, verb);
       if (!fires_cue(go.press.operation.verb) || go.presses.contains(press.get_console()) ||
           go.press.logged->stamped.received_frame +
                   frame_rate_.count_frames(2 * kGroupRetryWindow) <
@@ -301,6 +335,9 @@ class DuplicateRules {
         continue;
       auto& undo = go.undos.try_emplace(press.get_console(), Undo{press.logged}).first->second;
       if (uses_playhead) undo.requires_number = true;
+      if (verb == kStop || is_panic(verb)) undo.has_stop = true;
+      if (uses_playhead && verb != kStart && go.press.operation.verb != kStart)
+        undo.has_moved_playhead = true;
       if (!uses_playhead || !press.fires_later_cue(go.resolved_cue_number, show))
         undo.is_forward = false;
     }
@@ -311,7 +348,7 @@ class DuplicateRules {
     for (auto& go : originals_) {
       if (go.press.get_console() != console) continue;
       for (auto& [other_console, undo] : go.undos) {
-        if (undo.logged == copied.press.logged) undo.requires_number = true;
+        if (undo.logged == copied.press.logged) undo.requires_number = undo.is_confirmed = true;
       }
     }
   }

@@ -29,6 +29,13 @@ bool is_later_cue(const LoadedShow& show, const std::string& list_name, const st
   return other_index && show.find_cue(list, number) > other_index;
 }
 
+/// Calls `visit` with the actions of each step and their offset. A restored layer counts as a play.
+void visit_actions(const ResolvedOperation& operation, const auto& visit) {
+  for (const auto& restored : operation.layers)
+    visit(std::vector<Action>{{ActionType::kPlay, restored.surfaces, restored.layer}}, 0);
+  for (const auto& step : operation.steps) visit(step.actions, step.offset_frames);
+}
+
 }  // namespace
 
 bool can_be_retried(const Request& request) {
@@ -76,8 +83,8 @@ std::vector<GoFilter::RecentOperation> GoFilter::list_operations(const StampedRe
     };
     add_layers(operation.actions);
     if (stamped.resolution && operations.size() < stamped.resolution->operations.size()) {
-      for (const auto& step : stamped.resolution->operations[operations.size()].steps)
-        add_layers(step.actions);
+      added.resolved = {stamped.resolution, &stamped.resolution->operations[operations.size()]};
+      for (const auto& step : added.resolved->steps) add_layers(step.actions);
     }
     Request content{.command = TransportCommand{{std::move(operation)}}};
     if (verb == kActions) content.delay_frames = request.delay_frames;
@@ -311,8 +318,10 @@ void GoFilter::add_senders(const std::vector<RecentOperation>& operations, const
     const auto& sender = operations[index].senders.front();
     for (auto& go : recent_gos_) {
       for (auto& undo : go.undos) {
-        if (undo.index == match->original_index && go.senders.front().console == sender.console)
-          undo.permits_unnumbered = false;
+        if (undo.index != match->original_index || go.senders.front().console != sender.console)
+          continue;
+        undo.permits_unnumbered = false;
+        undo.is_confirmed = true;
       }
     }
     if (operations[index].verb == TransportVerb::kActions) {
@@ -346,16 +355,35 @@ void GoFilter::record_writes(const RecentOperation& operation, LogIndex index,
                              ShowFrame assigned_frame) {
   const auto& sender = operation.senders.front();
   auto& own = console_writes_[sender.console];
-  if (operation.verb != TransportVerb::kActions) {
-    own.last_command_index = index;
-    return;
+  const auto record_actions = [&](const std::vector<Action>& actions, std::int64_t offset_frames) {
+    const auto frame = assigned_frame + offset_frames;
+    own.actions.add_writes(actions, index, frame);
+    // Actions that are scheduled far ahead leave the other consoles' writes visible until then.
+    if (!is_within(frame, sender.received_frame, kBackupWindow)) return;
+    for (auto& [console, other] : console_writes_) {
+      if (console != sender.console) other.actions.remove_writes(actions, frame);
+    }
+  };
+  if (operation.verb == TransportVerb::kActions) return record_actions(operation.actions, 0);
+  own.last_command_index = index;
+  if (operation.resolved) visit_actions(*operation.resolved, record_actions);
+}
+
+void GoFilter::remove_repaired_undos(RecentOperation& go, const RecentOperation& operation) const {
+  if (operation.verb != TransportVerb::kStart) {
+    for (auto& undo : go.undos) undo.has_moved_playhead = false;
   }
-  own.actions.add_writes(operation.actions, index, assigned_frame);
-  // Actions that are scheduled far ahead leave the other consoles' writes visible until then.
-  if (!is_within(assigned_frame, sender.received_frame, kBackupWindow)) return;
-  for (auto& [console, other] : console_writes_) {
-    if (console != sender.console) other.actions.remove_writes(operation.actions, assigned_frame);
-  }
+  // Repeating a GO that needs no repair would undo `operation`, and so on without end.
+  std::erase_if(go.undos, [&](const Undo& undo) {
+    if (undo.is_confirmed) return true;
+    if (undo.permits_unnumbered || undo.has_stop || undo.has_moved_playhead) return false;
+    const auto& writes = console_writes_.at(undo.console).actions;
+    bool is_repaired = true;
+    visit_actions(*go.resolved, [&](const std::vector<Action>& actions, std::int64_t /*offset*/) {
+      if (writes.find_last_write(actions, {}) > go.index) is_repaired = false;
+    });
+    return is_repaired;
+  });
 }
 
 void GoFilter::mark_undone_gos(const RecentOperation& operation, const LoadedShow& show) {
@@ -364,24 +392,22 @@ void GoFilter::mark_undone_gos(const RecentOperation& operation, const LoadedSho
   const auto& console = operation.senders.front().console;
   for (auto& go : recent_gos_) {
     const bool uses_playhead = (is_go(verb) || verb == kSetPlayhead) && operation.list == go.list;
-    // This GO restores its console's order. Later repeats would undo it, and so on without end.
     if (uses_playhead && fires_cue(verb) && go.senders.front().console == console)
-      std::erase_if(go.undos, [](const Undo& undo) { return !undo.permits_unnumbered; });
+      remove_repaired_undos(go, operation);
     const bool replaces_clip =
         (operation.layers & go.layers).any() && !(operation.surfaces & go.surfaces).empty();
     if (!(verb == kStop || is_panic(verb) || uses_playhead || replaces_clip) ||
         !fires_cue(go.verb) || std::ranges::count(go.senders, console, &Sender::console) > 0)
       continue;
-    const bool is_forward = uses_playhead && fires_cue(verb) &&
-                            is_later_cue(show, go.list, operation.cue_number, go.cue_number);
-    const auto previous = std::ranges::find(go.undos, console, &Undo::console);
-    if (previous == go.undos.end()) {
-      go.undos.push_back({console, operation.index, operation.senders.front().received_frame,
-                          !uses_playhead, is_forward});
-      continue;
-    }
-    if (uses_playhead) previous->permits_unnumbered = false;
-    if (!is_forward) previous->is_forward = false;
+    auto undo = std::ranges::find(go.undos, console, &Undo::console);
+    if (undo == go.undos.end())
+      undo = go.undos.insert(undo,
+                             {console, operation.index, operation.senders.front().received_frame});
+    undo->permits_unnumbered &= !uses_playhead;
+    undo->is_forward &= uses_playhead && fires_cue(verb) &&
+                        is_later_cue(show, go.list, operation.cue_number, go.cue_number);
+    undo->has_stop |= verb == kStop || is_panic(verb);
+    undo->has_moved_playhead |= uses_playhead && verb != kStart && go.verb != kStart;
   }
 }
 

@@ -60,10 +60,16 @@ class GoFilter {
     ShowFrame received_frame;
     /// False once the console has used the GO's playhead, or the GO's console has copied this
     /// command. A GO without a cue number may then mean another cue.
-    bool permits_unnumbered = false;
+    bool permits_unnumbered = true;
     /// The console has undone the GO only by firing later cues of its list. A list runs forward, so
     /// a copy that may be a retry then counts as overtaken by those, and not as following them.
-    bool is_forward = false;
+    bool is_forward = true;
+    /// The console has sent a Stop or a panic.
+    bool has_stop = false;
+    /// The console has moved the playhead from where the GO left it, and no GO has moved it since.
+    bool has_moved_playhead = false;
+    /// The GO's console has copied this command.
+    bool is_confirmed = false;
   };
   struct RecentOperation {
     LogIndex index;
@@ -83,6 +89,8 @@ class GoFilter {
     /// Whether the request came by OSC, so that `at_frame`, if any, is from a time tag.
     bool is_osc = false;
     std::vector<Action> actions;
+    /// Null until the operation is stamped, and for a Cue.
+    std::shared_ptr<const ResolvedOperation> resolved;
   };
   /// What a grouped console has run. Refusing its actions as the copy of an earlier entry that this
   /// has undone would reverse their order.
@@ -129,6 +137,8 @@ class GoFilter {
   void expect_copies(const RecentOperation& operation, std::size_t operation_index,
                      const LoadedShow& show);
   void record_writes(const RecentOperation& operation, LogIndex index, ShowFrame assigned_frame);
+  /// `operation` is a later GO of the console of `go`, on the same list.
+  void remove_repaired_undos(RecentOperation& go, const RecentOperation& operation) const;
   void mark_undone_gos(const RecentOperation& operation, const LoadedShow& show);
   void forget_outdated_panics(const StampedRequest& stamped);
 

@@ -187,5 +187,67 @@ TEST_F(ConsoleOrderTest, RandomSequenceWithALostActionEndsAsWithoutTheLoss) {
   }
 }
 
+TEST_F(ConsoleOrderTest, NextGoOnAnotherLayerDoesNotKeepAnUndoneCueFromFiringAgain) {
+  using enum TransportVerb;
+  auto list = make_list(4);
+  list.cues[0].actions[0].layer = 1;
+  load_list(list);
+  for (const auto& lost : {TransportOperation{kGo, "", "1"}, TransportOperation{kStop}}) {
+    for (const auto next_verb : {kGo, kStart}) {
+      send_go("main", "2");
+      auto request = make_request(TransportCommand{{lost}});
+      request.console = "backup";
+      send_request(request);
+      send_request(make_transport(next_verb, "3", "main"));
+      EXPECT_THAT(send_go("backup", "2"), is_acknowledged());
+      send_request(make_transport(next_verb, "3", "backup"));
+      advance_time(600ms);
+      EXPECT_NE(compute_playback().positions[1], kEmpty);
+      EXPECT_EQ(get_playhead(), next_verb == kGo ? 3 : 2);
+    }
+  }
+}
+
+TEST_F(ConsoleOrderTest, StartDoesNotRepairThePlayheadOfAnUndoneGo) {
+  send_go("main", "2");
+  send_go("backup", "1");
+  send_request(make_transport(TransportVerb::kStart, "4", "main"));
+  send_go("backup", "2");
+  EXPECT_EQ(get_playhead(), 2);
+}
+
+TEST_F(ConsoleOrderTest, RandomGosWithALostOneEndAsWithoutTheLoss) {
+  constexpr std::size_t kCueCount = 12;
+  Random random(1);
+  for (int round = 0; round < 40; ++round) {
+    // Each cue plays on one of three layers, with an opacity that identifies it.
+    auto list = make_list(kCueCount);
+    std::vector<std::int64_t> expected(3, kEmpty);
+    for (std::size_t index = 0; index < kCueCount; ++index) {
+      auto& play = list.cues[index].actions[0];
+      play.layer = random.draw_index(expected.size());
+      list.cues[index].actions.push_back({.type = ActionType::kFade,
+                                          .surfaces = play.surfaces,
+                                          .layer = play.layer,
+                                          .opacity = static_cast<std::int64_t>(index + 1)});
+      expected[play.layer] = static_cast<std::int64_t>(index + 1);
+    }
+    load_list(list);
+    const auto lost_index = random.draw_index(kCueCount);
+    const auto backup_lag = random.draw_index(4) + 1;
+    for (std::size_t index = 0; index < kCueCount + backup_lag; ++index) {
+      if (index < kCueCount && index != lost_index) send_go("main", std::to_string(index + 1));
+      if (index >= backup_lag) send_go("backup", std::to_string(index + 1 - backup_lag));
+    }
+    advance_time(600ms);
+    const auto playback = compute_playback();
+    for (std::size_t layer = 0; layer < expected.size(); ++layer) {
+      if (expected[layer] == kEmpty) continue;
+      ASSERT_EQ(playback.opacities[layer], expected[layer]) << "round " << round;
+    }
+    ASSERT_EQ(get_playhead(), kCueCount);
+  }
+}
+
 }  // namespace
 }  // namespace cuelock::sim
