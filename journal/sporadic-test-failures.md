@@ -107,3 +107,15 @@ Independent reviews then found that most of these test changes also accepted wro
 voter manifest, the timecode jump, the confirmed click and the duplicate's original. A tighter form of the benchmarks' check failed review too.
 A repeat of trials that a stall had spoilt was rejected too, because it would also repeat a rare bug.
 The other tests can again fail on a host that stalls; `media_recovery` did so once on a virtual machine. Each needs a replacement that ties its exception to a measured stall.
+
+## Unit tests that assumed an order of threads
+
+CI failed on a commit that had passed here: `SkipsQueuedChunksThatAreNoLongerRequested` asserted that a request returns before the
+loader has read its chunk. The loader won, the assertion left the test, and the cache's destructor waited for a loader that the test
+had blocked, until the timeout. The cache was right. The test's next line already proves that the loader did the read, so the assertion is gone.
+
+Earlier searches had repeated only the system tests. To find the rest of this kind, a preloaded library delayed threads at random around
+wake-ups, unlocks, sends and polls, by up to 2 ms often or up to 400 ms rarely. Other runs had a single core, or ThreadSanitizer.
+Of 1,025 runs of 19 test programs, 17 hung in that test, among them every run on a single core. One other failed:
+`FetchesAChunkForPlaybackWithoutThePass` lost its only fetch to the 250 ms timeout, and never polled again as a player does. With heavier
+delays it failed in 3 of 20 runs, and in none since it polls.
