@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bitset>
 #include <deque>
 #include <map>
 
@@ -79,10 +78,10 @@ class GoFilter {
     std::string cue_number;
     /// That of the original, then the first duplicate of each other console or broadcast source.
     std::vector<Sender> senders;
-    /// The resolved list, and where the operation plays or stops a clip.
+    /// The resolved list, and what the actions of the operation set.
     std::string list;
     SurfaceSet surfaces;
-    std::bitset<kLayerCount> layers;
+    PropertySet properties;
     /// Of a GO. The first of each console.
     std::vector<Undo> undos;
     std::optional<ShowFrame> at_frame;

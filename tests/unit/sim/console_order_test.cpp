@@ -249,5 +249,16 @@ TEST_F(ConsoleOrderTest, RandomGosWithALostOneEndAsWithoutTheLoss) {
   }
 }
 
+TEST_F(ConsoleOrderTest, GoFiresAgainAfterALostFadeOfItsLayerButNotAfterALevel) {
+  for (const auto type : {ActionType::kFade, ActionType::kLevel}) {
+    send_go("main", "1");
+    send_request(make_action_request(
+        "backup", {.type = type, .surfaces = {kSurface0}, .opacity = kFullOpacity / 2}));
+    EXPECT_EQ(send_go("backup", "1").reason,
+              type == ActionType::kFade ? RefusalReason::kNone : RefusalReason::kDuplicateGo);
+    advance_time(600ms);
+  }
+}
+
 }  // namespace
 }  // namespace cuelock::sim
