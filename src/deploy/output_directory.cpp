@@ -1,5 +1,8 @@
 #include "deploy/output_directory.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include "config/manifest_file.h"
 #include "media/chunk_table.h"
 #include "system/files.h"
@@ -16,6 +19,10 @@ Result<> create_output_directory(const fs::path& directory,
     if (!target.has_filename()) target = target.parent_path();
     if (fs::exists(target) && !(fs::is_directory(target) && fs::is_empty(target))) {
       return make_error("{} exists and is not an empty directory", directory.string());
+    }
+    if (struct statx status{}; ::statx(AT_FDCWD, target.c_str(), 0, 0, &status) == 0 &&
+                               (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
+      return make_error("{} is a mount point; name a new directory in it", directory.string());
     }
     fs::create_directories(target.parent_path());
     TemporaryDirectory temporary(target.parent_path());

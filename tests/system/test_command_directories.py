@@ -206,6 +206,16 @@ def test_error_within_a_directory_listing_ends_only_that_listing(cluster, shim_p
     assert result.returncode == 0 and "injected EIO" in result.stderr, result.stderr
 
 
+def test_collect_refuses_a_mount_point_before_it_copies(cluster):
+    mount_point = cluster.directory / "usb"
+    mount_point.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", mount_point], check=True)
+    try:
+        assert "is a mount point" in run_unchecked(cluster.directory, "collect", mount_point).stderr
+    finally:
+        subprocess.run(["umount", mount_point], check=True)
+
+
 def test_rotation_frees_a_full_disk(cluster):
     path = cluster.directory / "cluster.toml"
     path.write_text("frame_log_budget_mb = 1\n" + path.read_text())
