@@ -14,7 +14,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from harness import faults, media
+from harness import faults, media, namespace
 from harness.background import start_cuelock
 from harness.cluster import BINARY, COMMAND_TIMEOUT_S, Cluster, run_cuelock
 from harness.known_bugs import assert_bug_absent, expect_known_bug
@@ -209,11 +209,11 @@ def test_error_within_a_directory_listing_ends_only_that_listing(cluster, shim_p
 def test_collect_refuses_a_mount_point_before_it_copies(cluster):
     mount_point = cluster.directory / "usb"
     mount_point.mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", mount_point], check=True)
+    namespace.mount_tmpfs(mount_point, 1 << 20)
     try:
         assert "is a mount point" in run_unchecked(cluster.directory, "collect", mount_point).stderr
     finally:
-        subprocess.run(["umount", mount_point], check=True)
+        namespace.unmount_directory(mount_point)
 
 
 def test_rotation_frees_a_full_disk(cluster):
