@@ -32,9 +32,13 @@ bool has_majority_without(const Rig& rig, VoterSet voters, NodeId node) {
 Term get_next_term(QuorumRule rule, Term highest_known, Incarnation candidate) {
   constexpr int kGenerationShift = 32;
   constexpr std::uint64_t kOffsetLimit = 1U << 30U;
-  if (rule <= QuorumRule::kCold) return highest_known + 1;
+  constexpr std::int64_t kColdOffsetLimit = 1 << 16;
+  // The first election of a new cluster is a cold one.
+  if (rule == QuorumRule::kOrdinary || (rule == QuorumRule::kCold && highest_known == Term()))
+    return highest_known + 1;
   // The lowest bit of an incarnation is constant.
   const auto offset = static_cast<std::int64_t>((candidate.value >> 1U) % kOffsetLimit);
+  if (rule == QuorumRule::kCold) return highest_known + 1 + (offset % kColdOffsetLimit);
   return Term(((highest_known.value >> kGenerationShift) + 1) << kGenerationShift) + offset;
 }
 

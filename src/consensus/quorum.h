@@ -39,7 +39,8 @@ struct Ballot {
 
 /// The term in which to campaign. Under the last two rules the electors may have forgotten terms,
 /// so it is in the next generation, at an offset of 30 random bits of `candidate`: they may have
-/// forgotten an election in that generation too.
+/// forgotten an election in that generation too. A cold election adds 16 random bits within the
+/// generation, because disks that are all restored from backups have forgotten terms as well.
 [[nodiscard]] Term get_next_term(QuorumRule rule, Term highest_known, Incarnation candidate = {});
 
 }  // namespace cuelock
