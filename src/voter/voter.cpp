@@ -13,6 +13,7 @@ constexpr Duration kMaxReleaseAge = 150ms;
 constexpr Duration kMaxReleaseLag = 500ms;
 constexpr Duration kMaxLogAge = 100ms;
 constexpr Duration kMaxRelayAge = 100ms;
+constexpr Duration kMaxReportAge = 500ms;
 constexpr std::int64_t kMaxSnapshotBacklog = 4096;
 constexpr Duration kSnapshotBatchInterval = 2ms;
 constexpr Duration kForcedRecoveryWindow = 5s;
@@ -111,6 +112,8 @@ void Voter::handle_release_report(const Origin& origin, const ReleaseReport& rep
     raft_.step_down();
   }
   drop_stale_sequencer();
+  // The sink may have ended since. The leader would log frames that no clock has reached.
+  if (context_.now - origin.arrival > kMaxReportAge) return;
   const auto leader = raft_.get_leader();
   if (sequencer_) {
     sequencer_->receive_report(origin.node, report);
