@@ -262,15 +262,19 @@ enum class SinkVerb : std::uint8_t {
   kUndrain,
 };
 
+/// After this delay of a panic's mute, an operator may have resumed the show.
+inline constexpr Duration kMaxPanicMuteDelay = 100ms;
+
 /// An operator's command that bypasses the log. A voter repeats it until it is answered.
 struct SinkCommand {
   SinkVerb verb = SinkVerb::kMute;
   NodeId player;
   std::vector<RegisterWrite> writes;
   std::int64_t sequence = 0;
-  /// Set for the late mute of a panic that arrived in `panic_frame`. A sink that has released a
-  /// later entry ignores the command, unless it knows that nothing has superseded the panic.
+  /// Set for the mute of a panic that is sent late. A sink that has released a later entry ignores
+  /// the command, unless it knows that nothing has superseded the panic.
   std::optional<LogIndex> max_release_index;
+  /// When that panic arrived; 0 if unknown. A copy that only arrives late is judged by it too.
   ShowFrame panic_frame;
 };
 
