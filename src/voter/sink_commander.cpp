@@ -110,7 +110,10 @@ void SinkCommander::receive_reply(Incarnation sink, const SinkCommandReply& repl
 void SinkCommander::observe_sink(Incarnation sink, const SinkStatus& status) {
   sink_generation_ = std::max(sink_generation_, get_host_generation(sink));
   sink_release_index_ = status.release.index;
-  if (status.register_digest != registers_.digest) send_registers();
+  if (status.register_digest == registers_.digest) return;
+  send_registers();
+  // The sink may not hear this voter.
+  replicate_registers();
 }
 
 void SinkCommander::observe_clock_reply(const Origin& origin, const ClockReply& reply) {

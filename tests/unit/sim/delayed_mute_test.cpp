@@ -40,5 +40,13 @@ TEST_F(DelayedMuteTest, MuteOfAPanicActsIfNothingHasSupersededIt) {
   EXPECT_TRUE(muted_);
 }
 
+TEST_F(DelayedMuteTest, VoterThatOnlyHearsTheSinkMutesThroughTheOthers) {
+  const auto voter = list_followers().front();
+  cluster_->get_network().add_fault({voter}, {sink_}, kLinkDown, 5s);
+  cluster_->submit_sink_command(voter, {SinkVerb::kMute});
+  advance_time(300ms);
+  EXPECT_TRUE(muted_);
+}
+
 }  // namespace
 }  // namespace cuelock::sim
