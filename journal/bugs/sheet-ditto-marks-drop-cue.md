@@ -12,6 +12,8 @@ tab-separated and the cell has the tabs of a whole row.
 would refuse ordinary notes with commas. So in a sheet with commas, a quotation that opens in
 one row and closes in another remains one cell, as CSV defines it.
 
+**Second find.** Another independent model tester showed that the fix missed a sheet with spaces around its separators. They are now ignored.
+
 **Cost.** A real cell of those two forms must be edited.
 
 **Test.** `StrayQuoteTest.RefusesMarksThatWouldMergeRows`, seen to fail without the fix.

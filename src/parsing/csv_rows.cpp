@@ -45,6 +45,8 @@ bool spans_rows(std::string_view field, char delimiter, std::ptrdiff_t column_co
   if (field.find_first_of("\r\n") == std::string_view::npos) return false;
   if (delimiter == '\t' && column_count > 1 && std::ranges::count(field, '\t') >= column_count - 1)
     return true;
+  field.remove_prefix(field.find_first_not_of(' '));
+  field = field.substr(0, field.find_last_not_of(' ') + 1);
   const auto is_boundary = [&](char byte) {
     return byte == delimiter || byte == '\r' || byte == '\n';
   };

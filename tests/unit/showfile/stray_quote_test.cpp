@@ -10,6 +10,8 @@ TEST(StrayQuoteTest, RefusesMarksThatWouldMergeRows) {
   for (const auto* text :
        {"Cue\tLabel\n1\tslow\n2\t\"\n3\t\"\n4\tfast\n",
         "Cue\tLabel\r1\tslow\r2\t\"\r3\t\"\r4\tfast\r", "Cue,Label\n1,slow\n2,\"\n3,\"\n4,fast\n",
+        "Cue, Label\n1, slow\n2, \" \n3, \"\n4, fast\n",
+        "Cue | Label | Notes\n1 | slow | a\n2 | \" | b\n3 | \" | c\n",
         "Cue;Label;Notes\n1;slow;a\n2;\";b\n3;\";c\n",
         "Cue\tLabel\tNotes\n1\tslow\ta\n2\t\"To be\tb\n3\tor not\"\tc\n"}) {
     EXPECT_THAT(get_error(import_cue_sheet(text, make_arena_rig(), {})),
