@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -15,6 +16,12 @@ namespace {
 /// Rotation removes one part at a time, and so keeps most of the budget in use.
 constexpr std::uint64_t kMinPartCount = 16;
 constexpr std::uint64_t kMaxPartBytes = 64U << 20U;
+
+bool is_deleted(const FileDescriptor& file) {
+  struct stat status{};
+  check_system_call(::fstat(file.get(), &status), "fstat");
+  return status.st_nlink == 0;
+}
 
 }  // namespace
 
@@ -74,7 +81,8 @@ class FrameLogWriter::RunFiles {
     if (file_.is_open() && dropped_count_ > 0) {
       check_system_call(::ftruncate(file_.get(), static_cast<off_t>(file_bytes_)), "ftruncate");
     }
-    if (!file_.is_open() || file_bytes_ >= part_bytes_) create_file();
+    // An operator may delete the frame logs to free space.
+    if (!file_.is_open() || file_bytes_ >= part_bytes_ || is_deleted(file_)) create_file();
     std::string bytes = file_bytes_ == 0 ? make_frame_log_header() : "";
     encode_tick(recorded, context_, bytes);
     write_at(file_, file_bytes_, bytes);

@@ -60,6 +60,19 @@ TEST(FrameLogWriter, WritesOneFilePerRunAndFlushesOnDestruction) {
   EXPECT_EQ(read_ticks(paths[1]).back(), RecordedTick{make_tick(1499)});
 }
 
+TEST(FrameLogWriter, StartsAnotherPartIfItsFileIsDeleted) {
+  const TemporaryDirectory directory;
+  FrameLogWriter writer(directory.get_path());
+  writer.record_tick(make_tick(1));
+  writer.wait_until_idle();
+  std::filesystem::remove_all(directory.get_path() / kFramesDirectoryName);
+  writer.record_tick(make_tick(2));
+  writer.wait_until_idle();
+  const auto paths = list_frame_logs(directory.get_path());
+  ASSERT_EQ(paths.size(), 1);
+  EXPECT_THAT(read_ticks(paths[0]), ElementsAre(RecordedTick{make_tick(2)}));
+}
+
 TEST(FrameLogWriter, DropsTicksWhileTheDiskIsFullAndRecordsTheirNumber) {
   const TemporaryDirectory directory;
   FrameLogWriter writer(directory.get_path());
