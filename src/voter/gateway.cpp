@@ -272,8 +272,10 @@ std::optional<Reply> Gateway::give_final_reply(const Attempt& attempt,
 
 void Gateway::answer_attempt(const Attempt& attempt, Reply reply) {
   if (reply.log_index == LogIndex() && attempt.request.fires_cue) {
+    // The clock gives frame 0 to every earlier time too, so the tracker computes that frame itself.
+    const auto frame = attempt.received_frame > ShowFrame() ? attempt.received_frame : std::nullopt;
     go_failure_.record_failure({make_decision(attempt.request.to_request(), reply), attempt.request,
-                                attempt.arrival, attempt.received_frame, attempt.previous_go_index,
+                                attempt.arrival, frame, attempt.previous_go_index,
                                 Arrival{attempt.latest_arrival, attempt.uncertainty}});
   }
   if (replies_.empty()) replies_.reserve(attempts_.size());

@@ -10,7 +10,6 @@ class GroupedGoAlarmTest : public ShowScenario {
   void SetUp() override {
     ShowScenario::SetUp();
     load_list(make_list(4));
-    advance_time(3s);
     follower_ = list_followers().back();
   }
 
@@ -81,6 +80,15 @@ TEST_F(GroupedGoAlarmTest, OnlyTheGroupsEarlierGoClearsTheAlarmOfAVoterThatCatch
     advance_time(1s);
     EXPECT_EQ(has_go_alarm(), console == "other");
   }
+}
+
+TEST_F(GroupedGoAlarmTest, LaterGoClearsTheAlarmInTheFirstSecondsOfAShow) {
+  submit_expired_go();
+  advance_time(100ms);
+  ASSERT_TRUE(has_go_alarm());
+  send_go("other");
+  advance_time(100ms);
+  EXPECT_FALSE(has_go_alarm());
 }
 
 }  // namespace
