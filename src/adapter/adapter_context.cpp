@@ -203,7 +203,8 @@ Result<> AdapterContext::submit_command(ConsoleCommand command, const CommandOri
   request.asset_name_hashes = hub_.get_names().hash_played_names(request.command);
   const auto* cue = std::get_if<Cue>(&request.command);
   if (cue != nullptr && !due_time && std::ranges::all_of(cue->actions, is_level)) {
-    hub_.submit_levels(cue->actions, request.group_references, get_level_arrival(origin));
+    hub_.submit_levels(cue->actions, request.group_references, get_level_arrival(origin),
+                       origin.arrival.latest);
   } else {
     last_request_arrival_ = origin.arrival;
     ignored_gos_.observe_command();

@@ -38,4 +38,24 @@ void sort_by_arrival(std::vector<ControlAttempt>& attempts) {
   std::ranges::move(std::views::values(sorted), std::back_inserter(attempts));
 }
 
+void remove_outdated_levels(std::vector<LevelInput>& levels) {
+  std::vector last_arrivals(kLayerCount * kMaxSurfaceCount, kDistantPast);
+  for (auto& level : levels) {
+    SurfaceSet outdated;
+    level.action.surfaces.visit_members([&](SurfaceId surface) {
+      auto& last_arrival = last_arrivals.at((surface.value * kLayerCount) + level.action.layer);
+      if (level.latest_arrival < last_arrival) {
+        outdated.insert(surface);
+      } else if (!level.has_later_input) {
+        last_arrival = std::max(last_arrival, level.arrival);
+      }
+    });
+    if (outdated.empty()) continue;
+    level.action.surfaces = level.action.surfaces - outdated;
+    // The voter would expand a group to all its surfaces again.
+    level.group.clear();
+  }
+  std::erase_if(levels, [](const LevelInput& level) { return level.action.surfaces.empty(); });
+}
+
 }  // namespace cuelock

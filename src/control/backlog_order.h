@@ -10,4 +10,8 @@ namespace cuelock {
 /// that it cannot undo a later stop.
 void sort_by_arrival(std::vector<ControlAttempt>& attempts);
 
+/// The voter applies the fader values of a stall in the order of reading. This removes each value
+/// from the surfaces on which one that was read before it has certainly arrived later.
+void remove_outdated_levels(std::vector<LevelInput>& levels);
+
 }  // namespace cuelock

@@ -74,7 +74,10 @@ struct ControlHub::State {
     if (delay_count < kMaxPublishDelayCount && stall_detector &&
         stall_detector->is_reading_backlog())
       return boost::asio::post(io_context, [this, delay_count] { publish_input(delay_count + 1); });
-    if (delay_count > 0) sort_by_arrival(staged_input->attempts);
+    if (delay_count > 0) {
+      sort_by_arrival(staged_input->attempts);
+      remove_outdated_levels(staged_input->levels);
+    }
     {
       const std::scoped_lock lock(input_mutex);
       merge_input(*std::exchange(staged_input, {}), published_input);
@@ -233,27 +236,30 @@ void ControlHub::submit_sink_command(SinkVerb verb, NodeId player, Arrival arriv
   state_->stage_input().sink_commands.push_back({attempt, verb, player, arrival});
 }
 
-void ControlHub::submit_level(const Action& action, Arrival arrival, std::string group) {
+void ControlHub::submit_level(const Action& action, Arrival arrival, std::string group,
+                              LocalTime latest_arrival) {
   ++state_->command_count;
   const bool is_expired = arrival.is_expired(read_monotonic_clock());
-  state_->stage_input().levels.push_back({action,
-                                          is_expired ? arrival.get_earliest() : arrival.latest,
-                                          state_->attempts.get_last_attempt(), std::move(group)});
+  state_->stage_input().levels.push_back(
+      {action, is_expired ? arrival.get_earliest() : arrival.latest,
+       state_->attempts.get_last_attempt(), std::move(group), arrival.has_later_input,
+       std::max(arrival.latest, latest_arrival)});
 }
 
 void ControlHub::submit_levels(const std::vector<Action>& actions,
-                               const std::vector<GroupReference>& references, Arrival arrival) {
+                               const std::vector<GroupReference>& references, Arrival arrival,
+                               LocalTime latest_arrival) {
   auto reference = references.begin();
   for (std::size_t index = 0; index < actions.size(); ++index) {
     auto action = actions[index];
     if (reference != references.end() && reference->action_index == index) {
       for (const auto& name : reference->group_names) {
         action.surfaces = get_names().find_surfaces(name).value();
-        submit_level(action, arrival, name);
+        submit_level(action, arrival, name, latest_arrival);
       }
       action.surfaces = (reference++)->other_surfaces;
     }
-    if (!action.surfaces.empty()) submit_level(action, arrival);
+    if (!action.surfaces.empty()) submit_level(action, arrival, {}, latest_arrival);
   }
 }
 

@@ -97,10 +97,13 @@ class ControlHub {
   /// Bypasses the log. The reply is kAcknowledged once the sink has executed the command.
   void submit_sink_command(SinkVerb verb, NodeId player, Arrival arrival, ReplyHandler on_reply);
   /// Sets a fader, with no reply. `action` is a kLevel that has passed validate_actions.
-  void submit_level(const Action& action, Arrival arrival, std::string group = {});
+  /// `latest_arrival` is for a value that the caller has dated before its last possible time.
+  void submit_level(const Action& action, Arrival arrival, std::string group = {},
+                    LocalTime latest_arrival = kDistantPast);
   /// The same for several actions, with one level for each surface group that they name.
   void submit_levels(const std::vector<Action>& actions,
-                     const std::vector<GroupReference>& references, Arrival arrival);
+                     const std::vector<GroupReference>& references, Arrival arrival,
+                     LocalTime latest_arrival = kDistantPast);
   /// TCP gives all messages of one read the `arrival` of the last. If they waited through a stall
   /// of this thread, the result extends back to the start of that stall.
   [[nodiscard]] Arrival get_stream_arrival(LocalTime arrival);

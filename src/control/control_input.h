@@ -33,6 +33,10 @@ struct LevelInput {
   AttemptId previous_attempt;
   /// The surface group that `action` names, or empty.
   std::string group;
+  /// Arrival::has_later_input: the value may have come before `arrival`.
+  bool has_later_input = false;
+  /// The value may have come as late as this. A stall can make it differ from `arrival`.
+  LocalTime latest_arrival;
 };
 
 struct TimecodeInput {

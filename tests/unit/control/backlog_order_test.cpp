@@ -106,6 +106,27 @@ TEST_F(BacklogOrderTest, GoPrecedesAStopWhereTheOrderIsUnknown) {
   EXPECT_THAT(sort_verbs(), ElementsAre(kGo, kStop));
 }
 
+TEST(LevelBacklogTest, ValueThatIsReadLaterLosesOnlyToOneThatCertainlyArrivedLater) {
+  const SurfaceId first(0);
+  const SurfaceId second(1);
+  const auto make_level = [](SurfaceSet surfaces, Duration age, bool has_later_input = false) {
+    return LevelInput{.action = {ActionType::kLevel, surfaces},
+                      .arrival = LocalTime(1h + age),
+                      .has_later_input = has_later_input,
+                      .latest_arrival = LocalTime(1h + age)};
+  };
+  std::vector levels{make_level({first}, 240ms), make_level({second}, 300ms, true),
+                     make_level({first}, 100ms), make_level({first, second}, 120ms),
+                     make_level({first}, 240ms)};
+  // As a MIDI value, which is dated at the start of the stall.
+  levels.back().arrival -= 240ms;
+  remove_outdated_levels(levels);
+  std::vector<SurfaceSet> surfaces;
+  for (const auto& level : levels) surfaces.push_back(level.action.surfaces);
+  EXPECT_THAT(surfaces, ElementsAre(SurfaceSet{first}, SurfaceSet{second}, SurfaceSet{second},
+                                    SurfaceSet{first}));
+}
+
 TEST(KnownBugBacklogTest, LaterInputDoesNotRenewAFaderValue) {
   const Rig rig = make_control_rig();
   ControlHub hub(rig, NodeId(0), {.on_input = [] {}});
