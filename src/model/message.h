@@ -162,6 +162,8 @@ struct ForwardedRequests {
   LogPosition log_position;
   /// The leader is to refuse the requests with kAmbiguousRetry.
   bool is_ambiguous = false;
+  /// The requests waited in a stalled stream, and may have arrived this many frames earlier.
+  std::int64_t uncertainty_frames = 0;
 };
 
 /// From a reader's voter to all others, so that a new leader is already locked.

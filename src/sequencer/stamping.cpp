@@ -132,14 +132,20 @@ Resolution resolve_cue_number(const TransportOperation& operation, const ShowInp
 /// If `stamped` is a copy that fires its original's cue again, this sets `numbered_go` to that GO.
 std::optional<Refusal> refuse_duplicate(StampedRequest& stamped,
                                         std::optional<Command>& numbered_go,
+                                        const ForwardedRequests& source,
                                         const StampInputs& inputs) {
   const auto show_inputs = inputs.ledger.get_show_inputs();
   const auto& filter = inputs.ledger.get_state().go_filter;
   const bool may_be_retry = can_be_retried(stamped.request);
   auto failure_frame = may_be_retry ? inputs.voter_failure_frame : ShowFrame();
   auto duplicate = filter.find_original(stamped, show_inputs.show, failure_frame);
-  if (!duplicate && may_be_retry && inputs.outage_frame != ShowFrame()) {
-    failure_frame = inputs.outage_frame;
+  // A copy can also be late because of an outage, or because a stalled stream has renewed its time.
+  const auto stall_frame = source.uncertainty_frames > 0
+                               ? stamped.received_frame - source.uncertainty_frames
+                               : ShowFrame();
+  for (const auto frame : {may_be_retry ? inputs.outage_frame : ShowFrame(), stall_frame}) {
+    if (duplicate || frame <= ShowFrame()) continue;
+    failure_frame = frame;
     duplicate = filter.find_original(stamped, show_inputs.show, failure_frame);
   }
   if (!duplicate) return std::nullopt;
@@ -289,7 +295,7 @@ Operation stamp_request(Request request, const ForwardedRequests& source,
     return RefusedRequest{std::move(stamped), {RefusalReason::kUnknownGroup}};
 
   std::optional<Command> numbered_go;
-  if (const auto refusal = refuse_duplicate(stamped, numbered_go, inputs))
+  if (const auto refusal = refuse_duplicate(stamped, numbered_go, source, inputs))
     return RefusedRequest{std::move(stamped), *refusal};
 
   if (const auto reason = check_panic_order(stamped, source, inputs);

@@ -285,12 +285,14 @@ void Gateway::answer_attempt(const Attempt& attempt, Reply reply) {
 void Gateway::forward_request(const Attempt& attempt, ShowFrame received_frame,
                               std::int64_t predecessor_sequence) {
   const auto& request = attempt.request;
+  const auto uncertainty_frames = context_.rig.frame_rate.count_frames(attempt.uncertainty);
   if (forwarded_.empty() || forwarded_.back().last_sequence != predecessor_sequence ||
       forwarded_.back().payloads.size() + request.bytes.size() +
               (forwarded_.back().sizes.size() * kForwardingOverheadBytes) >
           kDatagramPayloadBudget ||
       forwarded_.back().received_frame != received_frame ||
       (request.sets_levels && forwarded_.back().level_time != request.level_time) ||
+      forwarded_.back().uncertainty_frames != uncertainty_frames ||
       forwarded_.back().scope != attempt.scope ||
       forwarded_.back().is_ambiguous != attempt.is_ambiguous) {
     forwarded_
@@ -300,7 +302,8 @@ void Gateway::forward_request(const Attempt& attempt, ShowFrame received_frame,
                                         .predecessor_sequence = predecessor_sequence,
                                         .sender = context_.incarnation,
                                         .log_position = ledger_.get_position(),
-                                        .is_ambiguous = attempt.is_ambiguous})
+                                        .is_ambiguous = attempt.is_ambiguous,
+                                        .uncertainty_frames = uncertainty_frames})
         .payloads.reserve(kDatagramPayloadBudget);
   }
   forwarded_.back().last_sequence = attempt.sequence;

@@ -58,5 +58,17 @@ TEST_F(GroupedRetryTest, GoFromLongBeforeTheOutageHasNoLateCopy) {
   EXPECT_THAT(retry_copy(voters_[0]), is_acknowledged());
 }
 
+TEST_F(GroupedRetryTest, CopyFromAStalledStreamCountsFromTheStartOfTheStall) {
+  for (const auto age : {550ms, 950ms}) {
+    advance_time(age);
+    auto copy = make_transport(TransportVerb::kGo, {}, "backup");
+    copy.request_id.insert(0, "osc-");
+    const auto reply = wait_for_reply(cluster_->submit_request(list_followers()[0], copy, 380ms));
+    EXPECT_EQ(reply.reason, age == 550ms ? RefusalReason::kDuplicateGo : RefusalReason::kNone);
+    advance_time(1s);
+    send_request(make_transport(TransportVerb::kGo, {}, "main"));
+  }
+}
+
 }  // namespace
 }  // namespace cuelock::sim
