@@ -1,5 +1,7 @@
 // The consoles of a group disagree about the order or the timing of their commands.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/random.h"
 #include "sim/show_scenario.h"
 
@@ -258,6 +260,26 @@ TEST_F(ConsoleOrderTest, GoFiresAgainAfterALostFadeOfItsLayerButNotAfterALevel) 
               type == ActionType::kFade ? RefusalReason::kNone : RefusalReason::kDuplicateGo);
     advance_time(600ms);
   }
+}
+
+using KnownBugConsoleOrderTest = ConsoleOrderTest;
+
+TEST_F(KnownBugConsoleOrderTest, CopyWithARequestIdFiresAfterALostGoOfALaterCue) {
+  send_go("main", "1");
+  for (const auto* number : {"2", "1"}) send_go("backup", number);
+  constexpr auto kJournalPath = "journal/bugs/overtaken-copy-fires-again.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_playhead(), 1) << kJournalPath, kJournalPath);
+}
+
+TEST_F(KnownBugConsoleOrderTest, DatagramThatTheNextGoOvertookDoesNotFire) {
+  send_go("main", "1");
+  send_go("backup", "2");
+  auto copy = make_transport(TransportVerb::kGo, "1", "backup");
+  copy.request_id = "osc-1-1";
+  send_request(copy);
+  send_go("main", "2");
+  constexpr auto kJournalPath = "journal/bugs/overtaken-copy-fires-again.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_playhead(), 2) << kJournalPath, kJournalPath);
 }
 
 }  // namespace
