@@ -10,6 +10,6 @@ before, and dropped the alarm.
 **Fix.** It compares the frames of arrival. For a console in a group, a GO up to 500 ms earlier counts too: that is the
 backup's copy, and an alarm would make the operator fire a second cue.
 
-**Cost.** For a grouped console, an unrelated GO in those 500 ms also clears the alarm.
+**Cost.** For a grouped console, an unrelated GO in those 500 ms also cleared the alarm, until [a later fix](unrelated-go-clears-grouped-alarm.md).
 
 **Tests.** `CutOffVoterTest.OnlyALaterGoEndsTheAlarmOfALostOne`, `EarlierCopyOfABackupConsoleEndsTheAlarm`

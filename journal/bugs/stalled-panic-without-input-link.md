@@ -22,3 +22,6 @@ snapshot, which does not tell when they arrived. The expected failure is
 
 **Tests.** `CutOffVoterTest.StalledPanicMutesABusyRigThroughAVoterThatCannotReceive` and, as controls,
 `SinkWithholdsTheLateMuteOfASupersededPanic` and `RestartedSinkWithholdsTheLateMuteOfASupersededPanic`
+
+A fix for the open case would add the three frames of `PanicFilter` to every snapshot. Muting without them brings back the older bug.
+No fix was tried.

@@ -25,3 +25,7 @@ lost to an earlier `level` cue, and left its layer black. The time of such a val
 is `KnownBugBacklogTest.LaterInputDoesNotRenewAFaderValue`.
 
 **Tests.** `BacklogOrderTest.*`, `test_later_input_does_not_renew_a_command_in_a_short_stall`
+
+**Why no fix exists.** A value arrives by TCP, a `level` cue on another connection, and more input behind the value. The value's socket may have become
+readable through earlier input, or the cue may have gone to another voter. The kernel then keeps the same bytes and the same last timestamp whether the value came before
+or after the cue, and the two histories need opposite levels. The same holds for a GO between other input and a Stop. Only a time from the sender would decide it.
