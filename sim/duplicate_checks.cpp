@@ -401,30 +401,37 @@ class DuplicateRules {
            *original_frame >= arrival - frame_rate_.count_frames(kGroupWindow);
   }
 
+  [[nodiscard]] bool is_group_copy(const Original& original, const Press& press, const Show& show,
+                                   Duration window) {
+    const auto& number = press.operation.cue_number;
+    const bool has_actions = press.operation.verb == TransportVerb::kActions;
+    if (!number.empty() && original.find_undo(press) != nullptr) return false;
+    if (const auto last = last_original_indexes_.find(press.get_console());
+        !press.is_go() && !has_actions && last != last_original_indexes_.end() &&
+        original.press.logged->position.index < last->second)
+      return false;
+    // The copies of actions are expected from the group that the first console had then.
+    if (has_actions) {
+      return !original.presses.contains(press.get_console()) &&
+             is_within(original.press, press, window) &&
+             are_grouped(show, press.get_console(), press.get_console()) &&
+             are_grouped(*original.show, original.press.get_console(), press.get_console()) &&
+             !are_actions_undone(original, press);
+    }
+    return !original.presses.contains(press.get_console()) &&
+           is_within(original.press, press, window) &&
+           (press.is_go() ||
+            is_within(original.press, press, window, &StampedRequest::requested_frame)) &&
+           (number.empty() || number == original.resolved_cue_number) &&
+           are_grouped(show, original.press.get_console(), press.get_console());
+  }
+
   Original* find_original(const Press& press, const Show& show,
                           const std::vector<Original*>& excluded) {
     const auto& number = press.operation.cue_number;
     const bool has_actions = press.operation.verb == TransportVerb::kActions;
     const auto is_copy = [&](const Original& original, Duration window) {
-      if (!number.empty() && original.find_undo(press) != nullptr) return false;
-      if (const auto last = last_original_indexes_.find(press.get_console());
-          !press.is_go() && !has_actions && last != last_original_indexes_.end() &&
-          original.press.logged->position.index < last->second)
-        return false;
-      // The copies of actions are expected from the group that the first console had then.
-      if (has_actions) {
-        return !original.presses.contains(press.get_console()) &&
-               is_within(original.press, press, window) &&
-               are_grouped(show, press.get_console(), press.get_console()) &&
-               are_grouped(*original.show, original.press.get_console(), press.get_console()) &&
-               !are_actions_undone(original, press);
-      }
-      return !original.presses.contains(press.get_console()) &&
-             is_within(original.press, press, window) &&
-             (press.is_go() ||
-              is_within(original.press, press, window, &StampedRequest::requested_frame)) &&
-             (number.empty() || number == original.resolved_cue_number) &&
-             are_grouped(show, original.press.get_console(), press.get_console());
+      return is_group_copy(original, press, show, window);
     };
     const auto has_same_timing = [&](const Original& original) {
       return !has_actions || original.press.get_at_frame() == press.get_at_frame();
