@@ -339,7 +339,8 @@ class DuplicateRules {
       if (verb == kStop || is_panic(verb)) undo.has_stop = true;
       if (uses_playhead && verb != kStart && go.press.operation.verb != kStart)
         undo.has_moved_playhead = true;
-      if (!uses_playhead || !press.fires_later_cue(go.resolved_cue_number, show))
+      if (!uses_playhead || verb == kStart || go.press.operation.verb == kStart ||
+          !press.fires_later_cue(go.resolved_cue_number, show))
         undo.is_forward = false;
     }
   }

@@ -403,10 +403,12 @@ void GoFilter::mark_undone_gos(const RecentOperation& operation, const LoadedSho
       undo = go.undos.insert(undo,
                              {console, operation.index, operation.senders.front().received_frame});
     undo->permits_unnumbered &= !uses_playhead;
-    undo->is_forward &= uses_playhead && fires_cue(verb) &&
+    // The position of a Start's cue in the list says nothing about its order.
+    const bool moves_playhead = uses_playhead && verb != kStart && go.verb != kStart;
+    undo->is_forward &= moves_playhead && fires_cue(verb) &&
                         is_later_cue(show, go.list, operation.cue_number, go.cue_number);
     undo->has_stop |= verb == kStop || is_panic(verb);
-    undo->has_moved_playhead |= uses_playhead && verb != kStart && go.verb != kStart;
+    undo->has_moved_playhead |= moves_playhead;
   }
 }
 

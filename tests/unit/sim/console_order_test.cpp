@@ -67,6 +67,12 @@ TEST_F(ConsoleOrderTest, CopyThatCannotBeARetryFiresAfterALostGoOfALaterCue) {
   EXPECT_EQ(get_playhead(), 1);
 }
 
+TEST_F(ConsoleOrderTest, CopyFiresAfterALostStartOfALaterCue) {
+  send_go("main", "1");
+  send_request(make_transport(TransportVerb::kStart, "4", "backup"));
+  EXPECT_THAT(send_go("backup", "1"), is_acknowledged());
+}
+
 TEST_F(ConsoleOrderTest, CopyFiresAfterALostGoOfALaterCueAndALostStop) {
   send_go("main", "1");
   send_go("backup", "2");
