@@ -210,9 +210,10 @@ void Sequencer::chase_timecode(const TimecodeTracker& tracker) {
   append_operation(stamp_anchors(std::move(anchors), frame, inputs));
 }
 
-void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters, LocalTime outage_start) {
+void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters,
+                     const std::vector<LocalTime>& outage_starts) {
   observe_health(healthy_voters);
-  outage_start_ = outage_start;
+  outage_starts_ = outage_starts;
   if (!is_accepting()) queued_requests_.clear();
   if (is_batch_due(commit_index)) stamp_batch();
   if (is_round_open()) check_unreleased_requests();
@@ -260,6 +261,10 @@ bool Sequencer::is_accepting() const {
 }
 
 StampInputs Sequencer::get_stamp_inputs() const {
+  std::vector<ShowFrame> outage_frames;
+  outage_frames.reserve(outage_starts_.size());
+  for (const auto start : outage_starts_)
+    outage_frames.push_back(clock_.get_frame_at(start).value_or(ShowFrame()));
   return {context_.rig,
           ledger_,
           clock_.get_estimate()->to_show_time(context_.now),
@@ -268,9 +273,7 @@ StampInputs Sequencer::get_stamp_inputs() const {
           snapshots_,
           voter_failure_time_ ? clock_.get_frame_at(*voter_failure_time_).value_or(ShowFrame())
                               : ShowFrame(),
-          outage_start_ > context_.now - kRetryWindow
-              ? clock_.get_frame_at(outage_start_).value_or(ShowFrame())
-              : ShowFrame()};
+          std::move(outage_frames)};
 }
 
 LogIndex Sequencer::append_operation(Operation operation) {

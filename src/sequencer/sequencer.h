@@ -29,8 +29,9 @@ class Sequencer {
   void receive_report(NodeId sender, const ReleaseReport& report);
   void log_takeovers(const SinkStatus& status);
   void chase_timecode(const TimecodeTracker& tracker);
-  /// `outage_start` is Gateway::get_outage_start.
-  void poll(LogIndex commit_index, VoterSet healthy_voters, LocalTime outage_start);
+  /// `outage_starts` is Gateway::get_outage_starts.
+  void poll(LogIndex commit_index, VoterSet healthy_voters,
+            const std::vector<LocalTime>& outage_starts);
 
   [[nodiscard]] Term get_term() const { return request_.round.term; }
   [[nodiscard]] bool is_accepting() const;
@@ -96,7 +97,7 @@ class Sequencer {
   std::vector<LocalTime> healthy_times_ = std::vector(context_.rig.voter_count, context_.now);
   /// The start of the last outage of a voter.
   std::optional<LocalTime> voter_failure_time_;
-  LocalTime outage_start_ = kDistantPast;
+  std::vector<LocalTime> outage_starts_;
   LocalTime presenting_time_ = kDistantPast;
 };
 

@@ -140,10 +140,10 @@ std::optional<Refusal> refuse_duplicate(StampedRequest& stamped,
   auto failure_frame = may_be_retry ? inputs.voter_failure_frame : ShowFrame();
   auto duplicate = filter.find_original(stamped, show_inputs.show, failure_frame);
   // A copy can also be late because of an outage, or because a stalled stream has renewed its time.
-  const auto stall_frame = source.uncertainty_frames > 0
-                               ? stamped.received_frame - source.uncertainty_frames
-                               : ShowFrame();
-  for (const auto frame : {may_be_retry ? inputs.outage_frame : ShowFrame(), stall_frame}) {
+  auto frames = may_be_retry ? inputs.outage_frames : std::vector<ShowFrame>();
+  if (source.uncertainty_frames > 0)
+    frames.push_back(stamped.received_frame - source.uncertainty_frames);
+  for (const auto frame : frames) {
     if (duplicate || frame <= ShowFrame()) continue;
     failure_frame = frame;
     duplicate = filter.find_original(stamped, show_inputs.show, failure_frame);

@@ -18,8 +18,8 @@ struct StampInputs {
   const SnapshotBuilder& snapshots;
   /// The start of the last outage of a voter, or 0.
   ShowFrame voter_failure_frame;
-  /// The start of a recent period in which the cluster refused requests, or 0.
-  ShowFrame outage_frame;
+  /// The start of each recent period in which the cluster refused requests.
+  std::vector<ShowFrame> outage_frames;
   /// A cache for one batch of requests.
   mutable ScheduleForecast forecast{ledger};
 };

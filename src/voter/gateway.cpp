@@ -81,8 +81,11 @@ Gateway::Attempt Gateway::take_waiting_attempt() {
 
 std::vector<ForwardedRequests> Gateway::poll(const View& view) {
   if (view_.unavailability != RefusalReason::kNone &&
-      context_.now - available_time_ >= kUnavailabilityGrace)
-    outage_start_ = available_time_;
+      context_.now - available_time_ >= kUnavailabilityGrace &&
+      std::ranges::count(outage_starts_, available_time_) == 0)
+    outage_starts_.push_back(available_time_);
+  std::erase_if(outage_starts_,
+                [&](LocalTime start) { return start < context_.now - kRetryWindow; });
   if (view.unavailability == RefusalReason::kNone) available_time_ = context_.now;
   admission_.observe_log(ledger_.get_requests().size(), ledger_.get_state().undecided.size());
   admit_waiting_attempts();

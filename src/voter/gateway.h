@@ -54,8 +54,8 @@ class Gateway {
   void answer_query(const Origin& origin, const RetryQuery& query);
   void receive_report(const Origin& origin, const RetryReport& report);
   [[nodiscard]] const Decision* get_go_failure() const { return go_failure_.get_decision(); }
-  /// The start of the last unavailability in which voters refused requests, or kDistantPast.
-  [[nodiscard]] LocalTime get_outage_start() const { return outage_start_; }
+  /// The start of each recent unavailability in which voters refused requests.
+  [[nodiscard]] const std::vector<LocalTime>& get_outage_starts() const { return outage_starts_; }
   [[nodiscard]] std::vector<AttemptReply> take_replies() { return std::exchange(replies_, {}); }
 
  private:
@@ -141,7 +141,7 @@ class Gateway {
   LocalTime next_show_query_time_ = kDistantPast;
   GoFailureTracker go_failure_{context_, ledger_};
   LocalTime available_time_ = kDistantPast;
-  LocalTime outage_start_ = kDistantPast;
+  std::vector<LocalTime> outage_starts_;
   LocalTime next_scan_time_ = kDistantFuture;
 };
 

@@ -206,7 +206,7 @@ void Voter::process_requests() {
   if (sequencer_) {
     sequencer_->chase_timecode(timecode_);
     sequencer_->poll(raft_.get_commit_index(), raft_.get_healthy_voters(),
-                     gateway_.get_outage_start());
+                     gateway_.get_outage_starts());
   }
   advance_snapshot();
 }

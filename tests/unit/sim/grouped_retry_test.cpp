@@ -52,6 +52,14 @@ TEST_F(GroupedRetryTest, RetryAfterAnOutageOfTheSinkIsADuplicate) {
   EXPECT_THAT(retry_copy(voters_[0]), is_refused(RefusalReason::kDuplicateGo));
 }
 
+TEST_F(GroupedRetryTest, RetryAfterASecondOutageIsADuplicate) {
+  for (int count = 0; count < 2; ++count) {
+    separate_voters(750ms);
+    advance_time(1500ms);
+  }
+  EXPECT_THAT(retry_copy(voters_[0]), is_refused(RefusalReason::kDuplicateGo));
+}
+
 TEST_F(GroupedRetryTest, GoFromLongBeforeTheOutageHasNoLateCopy) {
   advance_time(600ms);
   separate_voters(750ms);
