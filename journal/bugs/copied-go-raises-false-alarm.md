@@ -7,8 +7,9 @@
 **Cause.** Only a GO that was new in the voter's log could clear the alarm. After the stall, the protocol thread could fetch the original before the
 control thread had read the copy.
 
-**Fix.** `GoFilter::find_copied_go` looks for a committed GO that the lost one would have matched, at any time at which it may have arrived.
+**Fix.** The voter looks for a committed GO that the lost one would have matched, at any time at which it may have arrived.
+In the first version, one original excused several lost GOs, as a second model tester showed. The voter now pairs its last 32 with different originals.
 
-**Cost.** One search of the recent GOs for each GO that commits while the alarm stands.
+**Cost.** Up to 32 searches of the recent GOs for each GO that commits while the alarm stands.
 
-**Tests.** `GroupedGoAlarmTest.CopyOfAGoThatFiredInTheStallRaisesNoAlarm`, and the controls of that suite.
+**Tests.** `GroupedGoAlarmTest.CopyOfAGoThatFiredInTheStallRaisesNoAlarm`, `EachLostGoNeedsItsOwnOriginal`, and the controls of that suite.

@@ -248,11 +248,11 @@ std::optional<GoFilter::Duplicate> GoFilter::find_original(const StampedRequest&
   return go || has_new_operation ? go : command;
 }
 
-std::optional<LogIndex> GoFilter::find_copied_go(const StampedRequest& stamped,
-                                                 ShowFrame last_frame,
-                                                 const LoadedShow& show) const {
+std::vector<LogIndex> GoFilter::list_copied_gos(const StampedRequest& stamped, ShowFrame last_frame,
+                                                const LoadedShow& show) const {
   const auto* group = show.find_console_group(stamped.request.console);
   auto operations = list_operations(stamped, show);
+  std::vector<LogIndex> indexes;
   for (const auto& original : recent_gos_) {
     for (auto& operation : operations) {
       auto& sender = operation.senders.front();
@@ -260,10 +260,10 @@ std::optional<LogIndex> GoFilter::find_copied_go(const StampedRequest& stamped,
           std::clamp(original.senders.front().received_frame, stamped.received_frame, last_frame);
       if (fires_cue(operation.verb) && find_undo(original, sender) == nullptr &&
           classify_match(operation, original, group, {}) == MatchKind::kCopy)
-        return original.index;
+        indexes.push_back(original.index);
     }
   }
-  return std::nullopt;
+  return indexes;
 }
 
 LogIndex GoFilter::get_last_original_index(const std::string& console) const {

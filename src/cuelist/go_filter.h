@@ -34,10 +34,10 @@ class GoFilter {
                                                        const LoadedShow& show,
                                                        ShowFrame voter_failure_frame) const;
   /// For a request that was not logged, and arrived from `stamped.received_frame` to `last_frame`:
-  /// the earliest entry with a GO that it may copy.
-  [[nodiscard]] std::optional<LogIndex> find_copied_go(const StampedRequest& stamped,
-                                                       ShowFrame last_frame,
-                                                       const LoadedShow& show) const;
+  /// the entries with a GO that it may copy, in log order.
+  [[nodiscard]] std::vector<LogIndex> list_copied_gos(const StampedRequest& stamped,
+                                                      ShowFrame last_frame,
+                                                      const LoadedShow& show) const;
   void add_original(LogIndex index, const StampedRequest& stamped, const LoadedShow& show);
   /// `stamped.target_frame` must be the `voter_failure_frame` of `find_original`.
   void add_duplicate(const StampedRequest& stamped, const LoadedShow& show);

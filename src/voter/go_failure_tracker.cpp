@@ -1,30 +1,64 @@
 #include "voter/go_failure_tracker.h"
 
 namespace cuelock {
+namespace {
+
+constexpr std::size_t kMaxFailureCount = 32;
+
+}  // namespace
+
+void GoFailureTracker::record_failure(Failure failure) {
+  std::erase_if(failures_, [&](const Failure& other) {
+    return other.request.id_hash == failure.request.id_hash;
+  });
+  if (failures_.size() == kMaxFailureCount) failures_.pop_front();
+  failures_.push_back(std::move(failure));
+  is_raised_ = true;
+  searched_index_ = {};
+}
 
 void GoFailureTracker::observe_frame(ShowFrame frame) {
-  if (!failure_ || failure_->received_frame) return;
-  failure_->received_frame =
-      frame - context_.rig.frame_rate.count_frames(context_.now - failure_->arrival);
+  if (!is_raised_) return;
+  for (auto& failure : failures_) {
+    if (failure.received_frame) continue;
+    failure.received_frame =
+        frame - context_.rig.frame_rate.count_frames(context_.now - failure.arrival);
+  }
 }
 
 void GoFailureTracker::follow_ledger(LogIndex decision_index) {
-  if (!failure_) return;
+  if (!is_raised_) return;
   // The log may have had the original before this GO was submitted. A new leader can replace an
   // uncommitted one.
   const auto last_index = std::min(decision_index, ledger_.get_state().last_go_index);
-  const bool is_copy = failure_->received_frame &&
-                       std::exchange(failure_->searched_index, last_index) != last_index &&
-                       find_original(*failure_).value_or(last_index + 1) <= last_index;
-  if (is_copy || is_resolved(*failure_, decision_index)) failure_.reset();
+  const bool is_copy = failures_.back().received_frame &&
+                       std::exchange(searched_index_, last_index) != last_index &&
+                       has_original(last_index);
+  if (is_copy || is_resolved(failures_.back(), decision_index)) is_raised_ = false;
 }
 
-std::optional<LogIndex> GoFailureTracker::find_original(const Failure& failure) const {
+bool GoFailureTracker::has_original(LogIndex last_index) const {
+  std::vector<LogIndex> copied_indexes;
+  bool is_copy = false;
+  for (const auto& failure : failures_) {
+    if (failure.decision.console != failures_.back().decision.console) continue;
+    const auto originals = list_originals(failure);
+    const auto original = std::ranges::find_if(originals, [&](LogIndex index) {
+      return index <= last_index && std::ranges::count(copied_indexes, index) == 0;
+    });
+    is_copy = original != originals.end();
+    if (is_copy) copied_indexes.push_back(*original);
+  }
+  return is_copy;
+}
+
+std::vector<LogIndex> GoFailureTracker::list_originals(const Failure& failure) const {
+  if (!failure.received_frame) return {};
   const auto& frame_rate = context_.rig.frame_rate;
   const auto last_frame =
       *failure.received_frame + frame_rate.count_frames(failure.interval.latest - failure.arrival);
   const auto& state = ledger_.get_state();
-  return state.go_filter.find_copied_go(
+  return state.go_filter.list_copied_gos(
       {failure.request.to_request(),
        last_frame - frame_rate.count_frames(failure.interval.uncertainty)},
       last_frame, *state.shows.get_loaded());

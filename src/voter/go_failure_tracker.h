@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "model/arrival.h"
 #include "sequencer/ledger.h"
 
@@ -18,31 +20,35 @@ class GoFailureTracker {
     LogIndex previous_go_index;
     /// When the GO may really have arrived. An expired one has an earlier `arrival`.
     Arrival interval;
-    /// No GO up to this entry is the original of which this one is a copy.
-    LogIndex searched_index;
   };
 
   GoFailureTracker(const NodeContext& context, const Ledger& ledger)
       : context_(context), ledger_(ledger) {}
 
-  void record_failure(Failure failure) { failure_ = std::move(failure); }
+  void record_failure(Failure failure);
   /// Gives a frame to a GO that arrived while this voter lacked the show time.
   void observe_frame(ShowFrame frame);
   /// The decisions up to `decision_index` are committed.
   void follow_ledger(LogIndex decision_index);
   /// Null if there is no failure.
   [[nodiscard]] const Decision* get_decision() const {
-    return failure_ ? &failure_->decision : nullptr;
+    return is_raised_ ? &failures_.back().decision : nullptr;
   }
 
  private:
-  /// Requires a `received_frame`.
-  [[nodiscard]] std::optional<LogIndex> find_original(const Failure& failure) const;
+  /// Whether the last failure copies a GO up to `last_index` that no earlier one of its console
+  /// does.
+  [[nodiscard]] bool has_original(LogIndex last_index) const;
+  [[nodiscard]] std::vector<LogIndex> list_originals(const Failure& failure) const;
   [[nodiscard]] bool is_resolved(const Failure& failure, LogIndex decision_index) const;
 
   const NodeContext& context_;
   const Ledger& ledger_;
-  std::optional<Failure> failure_;
+  /// The last few, resolved ones included.
+  std::deque<Failure> failures_;
+  bool is_raised_ = false;
+  /// The argument of the last call of `has_original` for the last failure.
+  LogIndex searched_index_;
 };
 
 }  // namespace cuelock

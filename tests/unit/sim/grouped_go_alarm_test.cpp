@@ -91,5 +91,16 @@ TEST_F(GroupedGoAlarmTest, LaterGoClearsTheAlarmInTheFirstSecondsOfAShow) {
   EXPECT_FALSE(has_go_alarm());
 }
 
+TEST_F(GroupedGoAlarmTest, EachLostGoNeedsItsOwnOriginal) {
+  for (int count = 0; count < 2; ++count) {
+    send_go("main");
+    advance_time(200ms);
+  }
+  for (const bool expected : {false, false, true}) {
+    submit_expired_go();
+    EXPECT_EQ(has_go_alarm(), expected);
+  }
+}
+
 }  // namespace
 }  // namespace cuelock::sim
