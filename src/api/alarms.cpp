@@ -58,7 +58,7 @@ Alarm make_cue_log_alarm(const ClusterStatus& status, NodeId node, const Rig& ri
   return {"cue_log_failing",
           "The sink cannot store its copy of the cue log; playback is not affected. Free space on "
           "the sink's disk or replace it. If its log reports a read error, restart the sink after "
-          "the show."};
+          "the show, or now if a voter's alarm advises that."};
 }
 
 void add_surface_alarms(const ClusterStatus& status, const Rig& rig, std::vector<Alarm>& alarms) {

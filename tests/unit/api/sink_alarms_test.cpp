@@ -39,6 +39,14 @@ TEST_F(SinkAlarmsTest, FailingSinkWithoutAPictureAdvisesItsRestartNow) {
               Contains(FieldsAre("cue_log_failing", HasSubstr("restart the sink now"))));
 }
 
+TEST_F(SinkAlarmsTest, FailingSinkWithAPictureRefersToTheVoters) {
+  status.cue_log_failing = true;
+  status.leader.reset();
+  status.standing.reset();
+  EXPECT_THAT(list_alarms(status, rig.get_sink(), rig),
+              Contains(FieldsAre("cue_log_failing", HasSubstr("now if a voter's alarm"))));
+}
+
 TEST_F(SinkAlarmsTest, RestartOfAFailingSinkWaitsIfNoVoterNeedsItsLog) {
   status.cue_log_failing = true;
   const auto advises_waiting = Contains(FieldsAre("cue_log_failing", HasSubstr("after the show")));
