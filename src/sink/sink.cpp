@@ -370,7 +370,6 @@ ClusterStatus Sink::get_status() const {
   ClusterStatus status{.presenting = presenting_,
                        .frame_log_failing = recorder_.is_failing(),
                        .cue_log_failing = store_.is_failing(),
-                       .feed_stalled = feed_monitor_.is_stalled(),
                        .term = request.round.term,
                        .last_index = log_.get_last_index(),
                        .release_index = store_.get_release().index,
@@ -384,6 +383,7 @@ ClusterStatus Sink::get_status() const {
   if (presenting_) status.outputs = outputs_.make_report().index_by_surface(context_.rig);
   if (clock_.is_running()) status.show_frame = get_frame_at(context_.now);
   if (leader_link_.is_leader_reachable()) {
+    status.feed_stalled = feed_monitor_.is_stalled();
     status.leader = request.leader;
     status.healthy_voters = request.healthy_voters;
   }

@@ -56,5 +56,13 @@ TEST_F(LargeDatagramTest, SinkReportsItsStalledFeedUntilItReceivesTheEntries) {
   EXPECT_FALSE(get_status(sink_).feed_stalled);
 }
 
+TEST_F(LargeDatagramTest, SinkWithoutALeaderReportsNoStalledFeed) {
+  drop_large_cue(nodes_, {sink_}, 3s);
+  ASSERT_TRUE(get_status(sink_).feed_stalled);
+  kill_nodes(voters_);
+  advance_time(1s);
+  EXPECT_FALSE(get_status(sink_).feed_stalled);
+}
+
 }  // namespace
 }  // namespace cuelock::sim
