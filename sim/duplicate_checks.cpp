@@ -43,13 +43,10 @@ struct Press {
     const auto& id = logged->stamped.request.request_id;
     return id.starts_with("osc-") || id.starts_with("msc-") || id.starts_with("http-");
   }
-  /// Whether it has fired a cue that follows the cue `number` in its list.
-  [[nodiscard]] bool fires_later_cue(const std::string& number, const Show& show) const {
-    if (!fires_cue(operation.verb)) return false;
-    const auto& cues = std::ranges::find(show.lists, operation.list, &CueList::name)->cues;
-    const auto fired =
-        std::ranges::find(cues, logged->get_operations()[index].cue_number, &ShowCue::number);
-    return fired != cues.end() && std::ranges::find(cues, number, &ShowCue::number) < fired;
+  /// The cue on which it has left the playhead, or empty.
+  [[nodiscard]] std::string get_next_cue_number() const {
+    if (index >= logged->get_operations().size()) return {};
+    return logged->get_operations()[index].playhead.value_or(Playhead()).next;
   }
   [[nodiscard]] bool is_go() const {
     return uses_list(operation.verb) && operation.verb != TransportVerb::kSetPlayhead &&
@@ -206,7 +203,7 @@ class DuplicateRules {
         const auto& console = presses[index].get_console();
         if (are_grouped(show, console, console))
           last_original_indexes_[console] = logged.position.index;
-        if (are_grouped(show, console, console)) undo_gos(presses[index], show);
+        if (are_grouped(show, console, console)) undo_gos(presses[index]);
         original = &originals_.emplace_back(Original{
             presses[index],
             logged.get_operations().empty() ? "" : logged.get_operations()[index].cue_number,
@@ -222,9 +219,11 @@ class DuplicateRules {
  private:
   struct Undo {
     const LoggedRequest* logged = nullptr;
+    /// Where the GO, or that console's last undoing command, has left the playhead.
+    std::string next_cue_number;
     /// An unnumbered GO of that console may now mean another cue.
     bool requires_number = false;
-    /// Every undoing command of that console has fired a later cue of the GO's list.
+    /// Every undoing command of that console has fired the next cue of the GO's list.
     bool is_forward = true;
     bool has_stop = false;
     bool has_moved_playhead = false;
@@ -246,7 +245,7 @@ class DuplicateRules {
     std::set<std::string> replacing_consoles;
 
     /// A copy that arrived before its console's Stop was merely delayed. So was a possible retry
-    /// behind its console's GOs of later cues.
+    /// behind its console's GOs of the next cues.
     [[nodiscard]] const Undo* find_undo(const Press& copy) const {
       const auto undo = undos.find(copy.get_console());
       if (undo != undos.end() && undo->second.is_forward && !copy.has_generated_id())
@@ -317,7 +316,7 @@ class DuplicateRules {
     });
   }
 
-  void undo_gos(const Press& press, const Show& show) {
+  void undo_gos(const Press& press) {
     using enum TransportVerb;
     const auto verb = press.operation.verb;
     for (auto& go : originals_) {
@@ -334,13 +333,18 @@ class DuplicateRules {
       if (verb != kStop && !is_panic(verb) && !uses_playhead &&
           !have_common_target(press, go.press))
         continue;
-      auto& undo = go.undos.try_emplace(press.get_console(), Undo{press.logged}).first->second;
+      auto& undo =
+          go.undos
+              .try_emplace(press.get_console(), Undo{press.logged, go.press.get_next_cue_number()})
+              .first->second;
       if (uses_playhead) undo.requires_number = true;
       if (verb == kStop || is_panic(verb)) undo.has_stop = true;
       if (uses_playhead && verb != kStart && go.press.operation.verb != kStart)
         undo.has_moved_playhead = true;
-      if (!uses_playhead || verb == kStart || go.press.operation.verb == kStart ||
-          !press.fires_later_cue(go.resolved_cue_number, show))
+      const auto next = std::exchange(undo.next_cue_number, press.get_next_cue_number());
+      if (!uses_playhead || !fires_cue(verb) || verb == kStart ||
+          go.press.operation.verb == kStart ||
+          press.logged->get_operations()[press.index].cue_number != next)
         undo.is_forward = false;
     }
   }

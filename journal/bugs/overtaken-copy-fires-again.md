@@ -6,23 +6,23 @@
 
 **Cause.** A copy [fires again](backup-stop-undoes-go.md) after a new GO of its own console. So this was a regression of that fix.
 
-**Fix.** A copy with its own request id stays a duplicate if its console has since only fired later cues of the list. Nothing fires twice.
+**Fix.** A copy with its own request id stays a duplicate if its console has since only fired the next cues of the list, in order. Nothing fires twice.
 
-The first version also counted a Start of a later cue. An independent model tester showed that a utility cue at the end of the list then hid
-the next GO's cue (`CopyFiresAfterALostStartOfALaterCue`).
+**Failed attempt.** The first version counted any later cue. An independent model tester showed that it left the wrong cue after a lost GO from which
+the consoles jumped back, or a lost Start of a utility cue: 9 of 80 sequences in random order ended wrongly, against 5 before.
 
 **Rejected by analysis.** Firing the main console's 18 again repairs the final state, but both cues still run twice. It also
 breaks the mirror case, in which the main console's retry is the late one.
 
 **Tests.** `ConsoleGroupTest.CopyThatItsConsolesNextGoOvertookDoesNotFire`, `ConsoleOrderTest.OvertakenCopyDoesNotFireAfterBothConsolesSentTheNextGo`,
-and the controls `CopyThatCannotBeARetryFiresAfterALostGoOfALaterCue` and `CopyFiresAfterALostGoOfALaterCueAndALostStop`.
+and the controls `CopyThatCannotBeARetryFiresAfterALostGoOfALaterCue`, `CopyFiresAfterALostGoFromWhichItJumpsBack`,
+`CopyFiresAfterALostStartOfALaterCue` and `CopyFiresAfterALostGoOfALaterCueAndALostStop`.
 
 **Open, with no fix in the voters.** The voters receive main 17, backup 18, backup 17 in two histories:
 
 1. The consoles sent 17 and then 18, and the backup's 17 was overtaken. The copy must not fire.
 2. They sent 18 and then 17, and the main console's 18 was lost or late. The copy must fire.
 
-Requests have no sequence number, so any rule gets one wrong. The rule takes the likelier one for each kind of console. One with
-request ids retries, so it gets 1, and history 2 ends on 18, as in release 91e9335; that is the cost of this fix, which the tester showed in 6 of 6 runs. OSC and MSC lose
-datagrams and never retry, so they get 2, and a network that swaps two of their GOs leaves 17.
-`KnownBugConsoleOrderTest` shows both.
+Requests have no sequence number, so any rule gets one wrong. For consecutive cues of a console with request ids, which retries, the rule takes 1.
+History 2 then ends on 18, as in release 91e9335; that is the cost of this fix. Otherwise it takes 2, so the earlier cue stays if the overtaking GO
+skips a cue, or if the network swaps two OSC or MSC GOs. `KnownBugConsoleOrderTest` shows both errors.

@@ -21,12 +21,9 @@ std::uint64_t compute_copy_key(std::uint64_t content_hash, const std::string& co
   return hash_bytes(console, content_hash);
 }
 
-/// Whether `number` follows `other_number` in `list_name`, which must be a list of `show`.
-bool is_later_cue(const LoadedShow& show, const std::string& list_name, const std::string& number,
-                  const std::string& other_number) {
-  const auto& list = *show.find_list(list_name);
-  const auto other_index = show.find_cue(list, other_number);
-  return other_index && show.find_cue(list, number) > other_index;
+/// The cue on which `operation` leaves the playhead, or empty.
+std::string get_next_cue_number(const ResolvedOperation* operation) {
+  return operation != nullptr && operation->playhead ? operation->playhead->next : "";
 }
 
 /// Calls `visit` with the actions of each step and their offset. A restored layer counts as a play.
@@ -385,7 +382,7 @@ void GoFilter::remove_repaired_undos(RecentOperation& go, const RecentOperation&
   });
 }
 
-void GoFilter::mark_undone_gos(const RecentOperation& operation, const LoadedShow& show) {
+void GoFilter::mark_undone_gos(const RecentOperation& operation) {
   using enum TransportVerb;
   const auto verb = operation.verb;
   const auto& console = operation.senders.front().console;
@@ -400,13 +397,14 @@ void GoFilter::mark_undone_gos(const RecentOperation& operation, const LoadedSho
       continue;
     auto undo = std::ranges::find(go.undos, console, &Undo::console);
     if (undo == go.undos.end())
-      undo = go.undos.insert(undo,
-                             {console, operation.index, operation.senders.front().received_frame});
+      undo =
+          go.undos.insert(undo, {console, operation.index, operation.senders.front().received_frame,
+                                 get_next_cue_number(go.resolved.get())});
     undo->permits_unnumbered &= !uses_playhead;
-    // The position of a Start's cue in the list says nothing about its order.
     const bool moves_playhead = uses_playhead && verb != kStart && go.verb != kStart;
-    undo->is_forward &= moves_playhead && fires_cue(verb) &&
-                        is_later_cue(show, go.list, operation.cue_number, go.cue_number);
+    undo->is_forward &=
+        moves_playhead && fires_cue(verb) && operation.cue_number == undo->next_cue_number;
+    undo->next_cue_number = get_next_cue_number(operation.resolved.get());
     undo->has_stop |= verb == kStop || is_panic(verb);
     undo->has_moved_playhead |= moves_playhead;
   }
@@ -444,7 +442,7 @@ void GoFilter::add_original(LogIndex index, const StampedRequest& stamped, const
       operations[offset].cue_number = stamped.resolution->operations.at(offset).cue_number;
     if (is_grouped) {
       last_original_indexes_[stamped.request.console] = index;
-      mark_undone_gos(operations[offset], show);
+      mark_undone_gos(operations[offset]);
     }
     if (verb == TransportVerb::kActions) {
       expect_copies(operations[offset], offset, show);

@@ -57,11 +57,13 @@ class GoFilter {
     std::string console;
     LogIndex index;
     ShowFrame received_frame;
+    /// While `is_forward`, the cue after the last one that the console has fired.
+    std::string next_cue_number;
     /// False once the console has used the GO's playhead, or the GO's console has copied this
     /// command. A GO without a cue number may then mean another cue.
     bool permits_unnumbered = true;
-    /// The console has undone the GO only by firing later cues of its list. A list runs forward, so
-    /// a copy that may be a retry then counts as overtaken by those, and not as following them.
+    /// The console has undone the GO only by firing the next cues, in order. A list runs forward,
+    /// so a copy that may be a retry then counts as overtaken by those, and not as following them.
     bool is_forward = true;
     /// The console has sent a Stop or a panic.
     bool has_stop = false;
@@ -138,7 +140,7 @@ class GoFilter {
   void record_writes(const RecentOperation& operation, LogIndex index, ShowFrame assigned_frame);
   /// `operation` is a later GO of the console of `go`, on the same list.
   void remove_repaired_undos(RecentOperation& go, const RecentOperation& operation) const;
-  void mark_undone_gos(const RecentOperation& operation, const LoadedShow& show);
+  void mark_undone_gos(const RecentOperation& operation);
   void forget_outdated_panics(const StampedRequest& stamped);
 
   FrameRate frame_rate_;

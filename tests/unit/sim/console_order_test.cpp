@@ -51,10 +51,12 @@ class ConsoleOrderTest : public ShowScenario {
 
 TEST_F(ConsoleOrderTest, OvertakenCopyDoesNotFireAfterBothConsolesSentTheNextGo) {
   send_go("main", "1");
-  for (const auto* console : {"backup", "main"}) send_go(console, "3");
+  for (const auto* number : {"2", "3"}) {
+    for (const auto* console : {"backup", "main"}) send_go(console, number);
+  }
   EXPECT_THAT(send_go("backup", "1"), is_refused(RefusalReason::kDuplicateGo));
   advance_time(200ms);
-  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "3"));
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "2", "3"));
   EXPECT_EQ(get_playhead(), 3);
 }
 
@@ -67,9 +69,15 @@ TEST_F(ConsoleOrderTest, CopyThatCannotBeARetryFiresAfterALostGoOfALaterCue) {
   EXPECT_EQ(get_playhead(), 1);
 }
 
+TEST_F(ConsoleOrderTest, CopyFiresAfterALostGoFromWhichItJumpsBack) {
+  send_go("main", "1");
+  send_go("backup", "3");
+  EXPECT_THAT(send_go("backup", "1"), is_acknowledged());
+}
+
 TEST_F(ConsoleOrderTest, CopyFiresAfterALostStartOfALaterCue) {
   send_go("main", "1");
-  send_request(make_transport(TransportVerb::kStart, "4", "backup"));
+  send_request(make_transport(TransportVerb::kStart, "2", "backup"));
   EXPECT_THAT(send_go("backup", "1"), is_acknowledged());
 }
 
