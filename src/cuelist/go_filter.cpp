@@ -209,7 +209,7 @@ GoFilter::Matches GoFilter::match_operations(const std::vector<RecentOperation>&
       const auto kind = classify_match(operation, recent[offset], group, voter_failure_frame);
       if (kind >= best_kind || std::ranges::count(matched, &recent[offset]) > 0) continue;
       best_kind = kind;
-      match = {recent[offset].index, offset};
+      match = {recent[offset].index, offset, {}, kind == MatchKind::kDoublePress};
     }
     if (match) matched.push_back(&recent[match->offset]);
   }
@@ -218,7 +218,8 @@ GoFilter::Matches GoFilter::match_operations(const std::vector<RecentOperation>&
 
 std::optional<GoFilter::Duplicate> GoFilter::find_original(const StampedRequest& stamped,
                                                            const LoadedShow& show,
-                                                           ShowFrame voter_failure_frame) const {
+                                                           ShowFrame voter_failure_frame,
+                                                           std::int64_t uncertainty_frames) const {
   const auto operations = list_operations(stamped, show);
   const auto matches = match_operations(operations, show, voter_failure_frame);
   if (operations.size() == 1 && matches[0] && is_undone(operations[0], *matches[0], show))
@@ -238,8 +239,11 @@ std::optional<GoFilter::Duplicate> GoFilter::find_original(const StampedRequest&
     } else if (!is_go(verb)) {
       command = {match->original_index};
     } else if (!go) {
+      // A stalled stream gives one time to GOs that were far apart.
+      const bool may_be_apart = match->is_double_press &&
+                                uncertainty_frames > frame_rate_.count_frames(kDoublePressWindow);
       go = {match->original_index,
-            is_ambiguous(operations[index]) ? std::optional(index) : std::nullopt};
+            may_be_apart || is_ambiguous(operations[index]) ? std::optional(index) : std::nullopt};
     }
   }
   return go || has_new_operation ? go : command;

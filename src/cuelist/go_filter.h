@@ -29,10 +29,12 @@ class GoFilter {
   explicit GoFilter(const Rig& rig) : frame_rate_(rig.frame_rate), lead_frames_(rig.lead_frames) {}
 
   /// `voter_failure_frame` is the start of the last outage of a voter, or 0. An attempt that the
-  /// voter lost then may return as a late retry.
+  /// voter lost then may return as a late retry. The request may have arrived up to
+  /// `uncertainty_frames` before its `received_frame`.
   [[nodiscard]] std::optional<Duplicate> find_original(const StampedRequest& stamped,
                                                        const LoadedShow& show,
-                                                       ShowFrame voter_failure_frame) const;
+                                                       ShowFrame voter_failure_frame,
+                                                       std::int64_t uncertainty_frames) const;
   /// For a request that was not logged, and arrived from `stamped.received_frame` to `last_frame`:
   /// the entries with a GO that it may copy, in log order.
   [[nodiscard]] std::vector<LogIndex> list_copied_gos(const StampedRequest& stamped,
@@ -105,6 +107,7 @@ class GoFilter {
     /// Into `get_recent`, unless the verb is kActions.
     std::size_t offset = 0;
     ActionCopyTable::ExpectedCopy action_copy;
+    bool is_double_press = false;
   };
   /// For each operation of a request.
   using Matches = std::vector<std::optional<Match>>;

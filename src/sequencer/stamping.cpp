@@ -138,7 +138,8 @@ std::optional<Refusal> refuse_duplicate(StampedRequest& stamped,
   const auto& filter = inputs.ledger.get_state().go_filter;
   const bool may_be_retry = can_be_retried(stamped.request);
   auto failure_frame = may_be_retry ? inputs.voter_failure_frame : ShowFrame();
-  auto duplicate = filter.find_original(stamped, show_inputs.show, failure_frame);
+  auto duplicate =
+      filter.find_original(stamped, show_inputs.show, failure_frame, source.uncertainty_frames);
   // A copy can also be late because of an outage, or because a stalled stream has renewed its time.
   auto frames = may_be_retry ? inputs.outage_frames : std::vector<ShowFrame>();
   if (source.uncertainty_frames > 0)
@@ -146,7 +147,8 @@ std::optional<Refusal> refuse_duplicate(StampedRequest& stamped,
   for (const auto frame : frames) {
     if (duplicate || frame <= ShowFrame()) continue;
     failure_frame = frame;
-    duplicate = filter.find_original(stamped, show_inputs.show, failure_frame);
+    duplicate =
+        filter.find_original(stamped, show_inputs.show, failure_frame, source.uncertainty_frames);
   }
   if (!duplicate) return std::nullopt;
   stamped.target_index = duplicate->original_index;
