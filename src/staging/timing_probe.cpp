@@ -85,7 +85,8 @@ Result<SourceTiming> run_ffprobe(const std::filesystem::path& path, const std::s
   std::optional<double> duration_s;
   for (const std::string& line : read_ffprobe_lines(
            path, option,
-           fmt::format("stream=avg_frame_rate,r_frame_rate,duration,{}:format=duration", count_key),
+           fmt::format("stream=avg_frame_rate,r_frame_rate,duration,{}:format=format_name,duration",
+                       count_key),
            "default=noprint_wrappers=1")) {
     const std::size_t separator = line.find('=');
     const std::string value = line.substr(separator + 1);
@@ -95,8 +96,11 @@ Result<SourceTiming> run_ffprobe(const std::filesystem::path& path, const std::s
       continue;
     }
     entries.emplace(line.substr(0, separator), value);
-    diagnostic = line;
+    if (!line.starts_with("format_name=")) diagnostic = line;
   }
+  // Files of these formats may be concatenated, which makes their timestamps discontinuous.
+  if (std::set<std::string>{"mpegts", "mpeg", "ogg"}.contains(entries["format_name"]))
+    duration_s.reset();
   if (diagnostic.starts_with("/usr/bin/env:")) {
     return make_error("ffprobe is not on PATH; install the package ffmpeg");
   }

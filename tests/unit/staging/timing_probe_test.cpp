@@ -2,6 +2,7 @@
 
 #include "runtime/child_process.h"
 #include "staging/source_timing.h"
+#include "system/files.h"
 #include "system/temporary_directory.h"
 
 namespace cuelock {
@@ -37,6 +38,13 @@ TEST_F(TimingProbe, KeepsTheDurationOfAVariableRate) {
   EXPECT_EQ(probe_output(input_ + "-c:v mpeg4 -vf \"select='lt(t,1)+eq(n,124)'\" -fps_mode vfr",
                          "variable.mkv"),
             (SourceTiming{125, {25, 1}}));
+}
+
+TEST_F(TimingProbe, CountsThePacketsOfAJoinedTransportStream) {
+  ASSERT_EQ(probe_output(input_ + "-c:v mpeg2video", "part.ts"), (SourceTiming{125, {25, 1}}));
+  const std::string part = read_file(directory_.get_path() / "part.ts").value();
+  write_file(directory_.get_path() / "joined.ts", part + part);
+  EXPECT_EQ(probe_timing(directory_.get_path() / "joined.ts").value().frame_count, 250);
 }
 
 TEST_F(TimingProbe, IgnoresALongerAudioStream) {
