@@ -28,6 +28,10 @@ class SurfaceChecker {
   void omit_shutdown() { has_shutdown_ = false; }
   /// A blank interval that starts at `tick` is the start-up of a restarted rig.
   void set_restart_tick(std::optional<ShowFrame> tick) { restart_tick_ = tick; }
+  /// Whether the surface has been presented, and is now blank since a tick before `frame`.
+  [[nodiscard]] bool is_blank_before(ShowFrame frame) const {
+    return fence_ && blank_.tick_count > 0 && blank_.first_tick < frame;
+  }
   /// Reports the blank ticks after the last presented frame, and returns whether they are a dark
   /// interval. The recording ends with `all_blank_count` ticks that presented no surface.
   [[nodiscard]] bool finish_recording(std::int64_t all_blank_count);

@@ -71,9 +71,14 @@ void TickChecker::track_rig_restart(const ClosedTick& tick) {
     for (SurfaceChecker& surface : surfaces_) surface.set_restart_tick(std::nullopt);
   }
   if (!tick.muted || !sink_restarted_ || !last_tick_) return;
-  if (std::ranges::none_of(report_.performances, [&](const RecordedPerformance& performance) {
-        return performance.contains(*last_tick_);
-      })) {
+  const auto is_interrupted = [&](const RecordedPerformance& performance) {
+    if (performance.start_frame > *last_tick_) return false;
+    return performance.contains(*last_tick_) ||
+           std::ranges::any_of(surfaces_, [&](const SurfaceChecker& surface) {
+             return surface.is_blank_before(performance.end_frame.value());
+           });
+  };
+  if (std::ranges::none_of(report_.performances, is_interrupted)) {
     const SurfaceSet dark_surfaces = finish_surfaces();
     all_defects_.close_gaps(dark_surfaces);
     defects_outside_stalls_.close_gaps(dark_surfaces);

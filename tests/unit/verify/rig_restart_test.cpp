@@ -48,5 +48,11 @@ TEST_F(RigRestart, BlankTicksBeforeItAreAShutdownOnlyAfterThePerformance) {
   EXPECT_EQ(count_blank_ticks(), 0);
 }
 
+TEST_F(RigRestart, BlankTicksThatStartInThePerformanceAreNoShutdown) {
+  for (const int surface : {0, 1}) remove_records(123, 132, surface);
+  append_transport("end", {.verb = TransportVerb::kEndPerformance}, 125);
+  EXPECT_EQ(count_blank_ticks(), 10);
+}
+
 }  // namespace
 }  // namespace cuelock
