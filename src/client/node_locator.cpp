@@ -23,14 +23,15 @@ void NodeLocator::refresh_location(NodeId node) {
   const LocalTime now = read_monotonic_clock();
   if (config_.spares.empty() || now < next_refresh_time_) return;
   next_refresh_time_ = now + kMinRefreshInterval;
+  const bool is_on_spare = get_assigned_endpoint(config_, hosts_, node) != node;
   // After a restore from backups, an operator's cache can be ahead of the cluster.
-  if (config_.profile == DirectoryProfile::kOperator && config_.hosts.get_revision() > 0) {
+  if (config_.profile == DirectoryProfile::kOperator && is_on_spare) {
     hosts_ = fetch_current_hosts(config_, hosts_, kRefreshTimeout);
     return;
   }
   std::vector<NodeId> endpoints;
   for (const NodeConfig& spare : config_.spares) endpoints.push_back(spare.id);
-  if (get_assigned_endpoint(config_, hosts_, node) != node) endpoints.push_back(node);
+  if (is_on_spare) endpoints.push_back(node);
   hosts_.merge_assignments(
       fetch_host_table(config_, endpoints, kRefreshTimeout).list_assignments());
 }
