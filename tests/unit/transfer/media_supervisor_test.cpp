@@ -40,21 +40,21 @@ struct TestPlayer {
     wait_until([&] { return cache.get_status().phase == phase; });
     return cache.get_status();
   }
-  /// Polls every second, as a player's tick does: a stall can make a fetch time out, and only a
-  /// later poll retries it. The frame counts only after a callback.
   std::string_view wait_for_frame(MediaPosition position) {
-    auto frame = cache.request_frame(position);
-    for (int timeout_count = 0; !frame && timeout_count < 60;) {
-      if (wait_until_readable(changed.get_descriptor(), 1s)) {
-        changed.consume_notifications();
-        frame = cache.request_frame(position);
-      } else {
-        cache.begin_poll(LocalTime(++timeout_count * 1s));
-        cache.request_frame(position);
-      }
+    wait_until([&] { return cache.request_frame(position).has_value(); });
+    return cache.request_frame(position).value_or("");
+  }
+  /// A stall can make a fetch time out, and only a later poll retries it. Polls after each second
+  /// without a callback, and returns the number of those polls.
+  int fetch_frame(MediaPosition position) {
+    int poll_count = 0;
+    while (!cache.request_frame(position) && poll_count < 60) {
+      if (!wait_until_readable(changed.get_descriptor(), 1s))
+        cache.begin_poll(LocalTime(++poll_count * 1s));
+      changed.consume_notifications();
     }
-    EXPECT_TRUE(frame) << "frame " << position.frame << " was not loaded";
-    return frame.value_or("");
+    EXPECT_TRUE(cache.request_frame(position));
+    return poll_count;
   }
 
   Notifier changed;
@@ -117,7 +117,7 @@ TEST_F(MediaSupervisorTest, ChecksTheWholeFileInWhichPlaybackFindsDamage) {
   player.wait_for_phase(MediaPhase::kVerified);
   for (const std::size_t chunk_index : {0, 140})
     flip_bit(get_path(players[0], 1), chunk_index * kChunkBytes);
-  player.wait_for_frame({AssetId(1), 0});
+  player.fetch_frame({AssetId(1), 0});
   EXPECT_TRUE(poll_condition([&] { return read_file(get_path(players[0], 1)) == original; }, 30s));
 }
 
@@ -141,10 +141,16 @@ TEST_F(MediaSupervisorTest, StopsReportingAVersionSoonAfterItLosesAFile) {
 
 TEST_F(MediaSupervisorTest, FetchesAChunkForPlaybackWithoutThePass) {
   config.nodes[players[0].value].verify_media = false;
-  corrupt_chunk(players[0], 100);
   const TestPlayer partner(config, players[1]);
-  TestPlayer player(config, players[0]);
-  EXPECT_EQ(player.wait_for_frame({AssetId(1), 400}), original.substr(100 * kChunkBytes, 4096));
+  bool has_fetched_without_retry = false;
+  for (int attempt = 0; attempt < 10 && !has_fetched_without_retry; ++attempt) {
+    corrupt_chunk(players[0], 100);
+    TestPlayer player(config, players[0]);
+    has_fetched_without_retry = player.fetch_frame({AssetId(1), 400}) == 0;
+    EXPECT_EQ(player.cache.request_frame({AssetId(1), 400}),
+              original.substr(100 * kChunkBytes, 4096));
+  }
+  EXPECT_TRUE(has_fetched_without_retry);
 }
 
 TEST_F(MediaSupervisorTest, PlaysAndVerifiesAVersionThatIsStagedWhileItRuns) {
