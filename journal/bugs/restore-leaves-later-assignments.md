@@ -15,6 +15,8 @@ hosts of the voters and the sink were restored.
 the first case recovered in two runs of two, and the tester's controls of the other two pass.
 
 **Why it is open.** A node must follow an announcement without the log: a cold start needs the moved sink before it has a leader,
-and a forced recovery may lose a real replacement. Ignoring announcements would need another way to fence old hosts. No fix was tried.
+and a forced recovery may lose a real replacement. Ignoring announcements would need another way to fence old hosts.
 
 **Test.** `test_spare_does_not_take_a_voter_that_the_log_never_moved`, a strict expected failure.
+
+No fix was tried.

@@ -11,7 +11,7 @@ taking the duration itself, was rejected: Matroska has only the container's dura
 **Regression.** Another model tester found that two joined 5 s MPEG-TS files then lasted 5 s or an hour. MPEG and Ogg streams keep their
 packet count, because their timestamps may be discontinuous.
 
-**Cost.** Such a file is read once more. Staging it again gives another version than 0.1.0 did, so all machines need the same program. An
-MP4 that was copied only in part still gets the length in its header, which the tester also saw; no fix was tried for that.
+**Cost.** Such a file is read once more. Staging it again gives another version than 0.1.0 did, so all machines need the same program. A
+[truncated MP4](truncated-clip-is-staged.md) is still accepted.
 
 **Test.** `TimingProbe`.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "runtime/child_process.h"
 #include "staging/source_timing.h"
@@ -50,6 +51,17 @@ TEST_F(TimingProbe, CountsThePacketsOfAJoinedTransportStream) {
 TEST_F(TimingProbe, IgnoresALongerAudioStream) {
   EXPECT_EQ(probe_output(input_ + "-f lavfi -i sine=d=8 -c:v mpeg4 -c:a flac", "audio.mkv"),
             (SourceTiming{125, {25, 1}}));
+}
+
+using KnownBugTimingProbe = TimingProbe;
+
+TEST_F(KnownBugTimingProbe, RefusesATruncatedFile) {
+  probe_output(input_ + "-c:v mpeg4 -movflags faststart", "clip.mp4");
+  const auto path = directory_.get_path() / "clip.mp4";
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) / 2);
+  constexpr auto kJournalPath = "journal/bugs/truncated-clip-is-staged.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(probe_timing(path).has_value()) << kJournalPath,
+                          kJournalPath);
 }
 
 }  // namespace
