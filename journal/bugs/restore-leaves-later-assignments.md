@@ -7,7 +7,7 @@ hosts of the voters and the sink were restored.
 | --- | --- |
 | The players, after the sink had moved | They ignore the restored sink, and every surface stays dark. |
 | A spare that ran the sink, and is switched on later | It takes the sink during the show, and every surface is dark. |
-| A spare that ran a voter, and is switched on later | It takes that voter, with the lost night's log. In the tester's runs the terms were equal, so those entries replaced 11 acknowledged cues once it led. |
+| A spare that ran a voter, and is switched on later | It takes that voter, with the lost night's log. In the tester's runs the terms were equal, so those entries replaced 11 acknowledged cues once it led. That loss is [fixed](cold-election-reuses-restored-term.md). |
 
 **Cause.** Every host believes the highest generation that any host announces, even if the log lacks it.
 
@@ -19,4 +19,4 @@ and a forced recovery may lose a real replacement. Ignoring announcements would 
 
 **Test.** `test_spare_does_not_take_a_voter_that_the_log_never_moved`, a strict expected failure.
 
-No fix was tried.
+No fix was tried for the announcements.

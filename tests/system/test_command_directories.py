@@ -133,6 +133,8 @@ def is_listening(host):
 
 
 def has_assignment(hosts):
+    """Restores the outdated cache first, because an earlier call may have corrected it."""
+    (hosts / "operator/replacements.toml").write_text(ASSIGNMENT)
     nodes = json.loads(run_cuelock("nodes", hosts / "operator", "--json").stdout)
     return any("spare" in node for node in nodes)
 

@@ -166,7 +166,10 @@ def test_stage_names_the_active_versions_assets_without_a_cluster(start_controll
 def test_stage_without_a_cluster_omits_assets_of_inactive_versions(start_controlled_cluster):
     cluster = start_controlled_cluster()
     stage_two_updates(cluster)
-    cluster.run_command("media", "activate")
+    wait_until(
+        lambda: run_request(cluster, "media", "activate")["status"] == "acknowledged",
+        "the activation",
+    )
     active_version = cluster.get_status("voter-0")["media_version"]
     path = cluster.directory / "active-media.toml"
     wait_until(lambda: path.exists() and active_version in path.read_text(), "the players' record")
