@@ -633,6 +633,17 @@ TEST_F(ChaseInterruptionTest, CueThatALoadAddsWithinTheLeadOfAClockSkipRuns) {
   EXPECT_EQ(playback.positions[3] - playback.positions[1], 150);
 }
 
+TEST_F(ChaseInterruptionTest, CueThatALoadAddsWithinTheLeadRunsIfNoCueRanEarly) {
+  load_list(make_song({30, 150}));
+  roll_from(0, 1500ms);
+  cut_power(nodes_);
+  start_nodes(nodes_);
+  advance_time(400ms);
+  load_list(make_song({30, 150, 75}));
+  advance_time(4s);
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "3", "2"));
+}
+
 TEST_F(ChaseInterruptionTest, CueThatALoadAddsWithinTheLeadOfAClockSkipRunsAfterAnArm) {
   load_list(make_song({30, 150}));
   roll_from(0, 1500ms);
