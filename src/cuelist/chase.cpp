@@ -144,10 +144,9 @@ struct ListChase {
     if (!stop || stop->type != AnchorType::kStop) return false;
     const auto advance =
         label_time - get_confirmation_time() - get_label_time(stop->position, list.timecode_rate);
-    const auto overrun_frames =
-        previous.end_offset -
-        make_anchor(AnchorType::kStart, get_source_time(previous)).first_offset;
-    return advance >= round_to_days(advance, list.timecode_rate) && overrun_frames > 0 &&
+    const auto offset = make_anchor(AnchorType::kStart, get_source_time(previous)).first_offset;
+    const auto overrun_frames = std::min(previous.end_offset, state.halt_offset) - offset;
+    return advance >= round_to_days(advance, list.timecode_rate) && previous.end_offset > offset &&
            overrun_frames <= frame_rate.count_frames(kMaxStopDistance) + inputs.rig.lead_frames;
   }
 

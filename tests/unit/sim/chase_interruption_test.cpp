@@ -671,6 +671,39 @@ TEST_F(ChaseInterruptionTest, BackwardJumpFromALocateBeyondAClockSkipRepeatsTheC
   EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "1"));
 }
 
+TEST_F(ChaseInterruptionTest, BackwardJumpFromAHaltWithinTheLeadOfAClockSkipRepeatsTheCue) {
+  load_list(make_song({80}));
+  roll_from(0, 1500ms);
+  cut_power(nodes_);
+  start_nodes(nodes_);
+  advance_time(400ms);
+  ASSERT_THAT(compute_playback().cue_numbers, ElementsAre("1"));
+  const auto position = source_->get_position();
+  source_->stand_at(position, true);
+  advance_time(600ms);
+  source_->roll_from(position.add_frames(-15));
+  advance_time(200ms);
+  EXPECT_EQ(get_clip_offset(0), kEmpty);
+  advance_time(2s);
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "1"));
+}
+
+TEST_F(ChaseInterruptionTest, HaltWithinTheLeadOfAClockSkipRepeatsNoCue) {
+  load_dense_song();
+  roll_from(0, 1500ms);
+  cut_power(nodes_);
+  start_nodes(nodes_);
+  advance_time(400ms);
+  const auto position = source_->get_position();
+  source_->stand_at(position, true);
+  advance_time(600ms);
+  source_->roll_from(position);
+  advance_time(8s);
+  const auto numbers = compute_playback().cue_numbers;
+  EXPECT_EQ(std::set(numbers.begin(), numbers.end()).size(), kDenseCueCount);
+  EXPECT_EQ(numbers.size(), kDenseCueCount);
+}
+
 class DenseChaseTest : public ChaseInterruptionTest {
  protected:
   /// The cues of two frames fill the armed range, which ends at cue 1. Cue 4 follows cue 3 after
