@@ -7,11 +7,12 @@ went black until a restore.
 
 **Cause.** The voter judged [a late mute](late-panic-mute.md) when it sent a copy, and the sink ran that copy whenever it arrived.
 
-**Fix.** Every copy names the panic's frame. The sink applies its `PanicFilter` to an early copy that arrives over 100 ms after the mute's time, and to a
-late one if it has released entries that the voter did not know of.
+**Fix.** Every copy names the panic's frame. The sink drops one that arrives over 100 ms after the mute's time if it has released another panic or a start of playback since.
+
+**Regression.** The first version [withheld the mute after a restart of the sink](panic-mute-withheld-while-levels-change.md).
 
 **Limit.** A mute that passes an unanswered earlier command of the same voter travels as a copy of the registers, which the sink does not judge. That was only read.
 
-**Cost.** None measured. A sink that has restarted since the panic withholds such a copy, and runs the next one that the voter sends with a current log.
+**Cost.** None measured.
 
 **Test.** `DelayedMuteTest`.

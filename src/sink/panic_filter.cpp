@@ -18,6 +18,10 @@ void PanicFilter::add_request(const TimedRequest& request) {
 }
 
 bool PanicFilter::may_be_superseded(ShowFrame panic_frame, ShowFrame current_frame) const {
+  return panic_frame < start_frame_ || is_superseded(panic_frame, current_frame);
+}
+
+bool PanicFilter::is_superseded(ShowFrame panic_frame, ShowFrame current_frame) const {
   return panic_frame < first_frame_ ||
          (panic_frame < go_received_frame_ && go_assigned_frame_ <= current_frame);
 }

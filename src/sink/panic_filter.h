@@ -9,14 +9,17 @@ namespace cuelock {
 class PanicFilter {
  public:
   /// Requests that were received before `frame` may be in a snapshot, and are then never added.
-  void observe_clock_start(ShowFrame frame) { first_frame_ = std::max(first_frame_, frame); }
+  void observe_clock_start(ShowFrame frame) { start_frame_ = std::max(start_frame_, frame); }
   /// For each released request, in log order. Requests may be added again.
   void add_request(const TimedRequest& request);
   /// Whether another panic may have run, or playback started, since a panic of `panic_frame`.
   [[nodiscard]] bool may_be_superseded(ShowFrame panic_frame, ShowFrame current_frame) const;
+  /// Whether an added request shows that. It suffices for a copy that its voter has judged.
+  [[nodiscard]] bool is_superseded(ShowFrame panic_frame, ShowFrame current_frame) const;
 
  private:
-  /// A panic that arrived before this frame may be superseded.
+  ShowFrame start_frame_;
+  /// A panic that arrived before this frame is superseded.
   ShowFrame first_frame_;
   /// Of the last GO. A scheduled one counts once its frame has passed.
   ShowFrame go_received_frame_;

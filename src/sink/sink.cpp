@@ -114,14 +114,14 @@ void Sink::handle_clock_reply(const Origin& origin, const ClockReply& reply) {
 }
 
 void Sink::handle_command(const Origin& origin, const SinkCommand& command) {
-  const bool needs_check = command.max_release_index
-                               ? store_.get_release().index > *command.max_release_index
+  const bool is_withheld = command.max_release_index
+                               ? store_.get_release().index > *command.max_release_index &&
+                                     (!clock_.is_running() || !has_current_release() ||
+                                      panics_.may_be_superseded(command.panic_frame, open_tick_))
                                : command.panic_frame > ShowFrame() && clock_.is_running() &&
                                      clock_.to_show_time(origin.arrival) >
-                                         command.writes.at(0).version.time + kMaxPanicMuteDelay;
-  const bool is_withheld =
-      needs_check && (!clock_.is_running() || !has_current_release() ||
-                      panics_.may_be_superseded(command.panic_frame, open_tick_));
+                                         command.writes.at(0).version.time + kMaxPanicMuteDelay &&
+                                     panics_.is_superseded(command.panic_frame, open_tick_);
   if (is_withheld) return;
   const auto reply = control_.receive_command(origin.incarnation, command);
   if (is_storing_command()) return;

@@ -109,7 +109,6 @@ void SinkCommander::receive_reply(Incarnation sink, const SinkCommandReply& repl
 
 void SinkCommander::observe_sink(Incarnation sink, const SinkStatus& status) {
   sink_generation_ = std::max(sink_generation_, get_host_generation(sink));
-  sink_release_index_ = status.release.index;
   if (status.register_digest == registers_.digest) return;
   send_registers();
   // The sink may not hear this voter.
@@ -173,11 +172,10 @@ void SinkCommander::poll(const LateMutePolicy& decide_late_mute, LogIndex commit
 void SinkCommander::send_queued_commands(const LateMutePolicy& decide_late_mute,
                                          LogIndex commit_index) {
   using enum MuteDecision;
-  const auto is_late_mute = [&](const QueuedCommand& queued) {
-    return queued.panic_time && context_.now - queued.arrival.latest > kMaxPanicMuteDelay;
-  };
   const auto decide_command = [&](const QueuedCommand& queued) {
-    return is_late_mute(queued) ? decide_late_mute(*queued.panic_time) : kSend;
+    return queued.panic_time && context_.now - queued.arrival.latest > kMaxPanicMuteDelay
+               ? decide_late_mute(*queued.panic_time)
+               : kSend;
   };
   auto& first = queue_.front();
   const auto decision = decide_command(first);
@@ -185,10 +183,7 @@ void SinkCommander::send_queued_commands(const LateMutePolicy& decide_late_mute,
   // The network can delay any copy, so the sink judges what has happened since it was sent.
   if (first.panic_time)
     first.command.panic_frame = clock_.get_frame_at(*first.panic_time).value_or(ShowFrame());
-  if (is_late_mute(first)) {
-    first.command.max_release_index =
-        decision == kSend ? std::max(commit_index, sink_release_index_) : commit_index;
-  }
+  first.command.max_release_index = decision == kSend ? std::nullopt : std::optional(commit_index);
   if (decision != kWait) context_.send_message(context_.rig.get_sink(), first.command);
   if (queue_.size() == 1) return;
   // The versions keep the order, so no command needs to wait for a mute that may never be sent.

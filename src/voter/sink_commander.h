@@ -101,7 +101,6 @@ class SinkCommander {
   LocalTime next_send_time_ = kDistantPast;
   LocalTime next_replication_time_ = kDistantPast;
   std::int64_t sink_generation_ = 0;
-  LogIndex sink_release_index_;
 };
 
 }  // namespace cuelock

@@ -38,12 +38,11 @@ class CutOffVoterTest : public ShowScenario {
     return request;
   }
 
-  /// The sink then acts as if it had withheld each late mute that was judged without its release.
+  /// The sink then acts as if it had withheld each late mute of the follower.
   void drop_conditional_mutes() {
-    drop_messages({follower_}, {sink_}, [this](const Message& message) {
+    drop_messages({follower_}, {sink_}, [](const Message& message) {
       const auto* command = std::get_if<SinkCommand>(&message);
-      return command != nullptr && command->max_release_index &&
-             *command->max_release_index < get_status(sink_).release_index;
+      return command != nullptr && command->max_release_index;
     });
   }
 

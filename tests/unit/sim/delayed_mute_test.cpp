@@ -40,6 +40,23 @@ TEST_F(DelayedMuteTest, MuteOfAPanicActsIfNothingHasSupersededIt) {
   EXPECT_TRUE(muted_);
 }
 
+TEST_F(DelayedMuteTest, MuteOfARefusedPanicActsOnARestartedSinkWhileLevelsChange) {
+  const auto voter = list_followers().front();
+  cluster_->get_network().add_fault({voter}, {sink_}, {.fixed_delay = 100ms}, 4s);
+  kill_nodes({sink_});
+  advance_time(1s);
+  ASSERT_THAT(send_request(make_transport(TransportVerb::kPanic), voter),
+              is_refused(RefusalReason::kSinkUnavailable));
+  advance_time(300ms);
+  start_nodes({sink_});
+  for (int opacity = 0; opacity < 60; ++opacity) {
+    const Action level{.type = ActionType::kLevel, .surfaces = {kSurface0}, .opacity = opacity};
+    cluster_->submit_request(get_leader(), make_request(Cue{{level}}));
+    advance_time(30ms);
+  }
+  EXPECT_TRUE(muted_);
+}
+
 TEST_F(DelayedMuteTest, VoterThatOnlyHearsTheSinkMutesThroughTheOthers) {
   const auto voter = list_followers().front();
   cluster_->get_network().add_fault({voter}, {sink_}, kLinkDown, 5s);
