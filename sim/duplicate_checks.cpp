@@ -1,5 +1,6 @@
 #include "sim/duplicate_checks.h"
 
+#include <bitset>
 #include <functional>
 #include <list>
 #include <set>
@@ -28,6 +29,21 @@ struct Press {
   TransportOperation operation;
   std::size_t index = 0;
 
+  /// The surfaces and the layers on which it plays or stops a clip.
+  [[nodiscard]] std::pair<SurfaceSet, std::bitset<kLayerCount>> collect_clip_layers() const {
+    auto actions = operation.actions;
+    if (index < logged->get_operations().size()) {
+      for (const auto& step : logged->get_operations()[index].steps)
+        std::ranges::copy(step.actions, std::back_inserter(actions));
+    }
+    std::pair<SurfaceSet, std::bitset<kLayerCount>> result;
+    for (const auto& action : actions) {
+      if (action.type != ActionType::kPlay && action.type != ActionType::kStop) continue;
+      result.first = result.first | action.surfaces;
+      result.second.set(action.layer);
+    }
+    return result;
+  }
   /// What it runs once it is accepted. A restored layer counts as a play.
   [[nodiscard]] std::vector<Step> list_steps() const {
     if (operation.verb == TransportVerb::kActions) return {{.actions = operation.actions}};
@@ -87,25 +103,6 @@ std::vector<Target> list_targets(const std::vector<Action>& actions) {
     }
   }
   return targets;
-}
-
-/// Whether the actions of two accepted presses share a surface, and a property of a layer.
-bool have_common_target(const Press& first, const Press& second) {
-  const auto collect_targets = [](const Press& press) {
-    auto actions = press.operation.actions;
-    if (press.index < press.logged->get_operations().size()) {
-      for (const auto& step : press.logged->get_operations()[press.index].steps)
-        std::ranges::copy(step.actions, std::back_inserter(actions));
-    }
-    SurfaceSet surfaces;
-    for (auto& action : actions)
-      surfaces = surfaces | std::exchange(action.surfaces, {SurfaceId()});
-    return std::pair(surfaces, list_targets(actions));
-  };
-  const auto [first_surfaces, first_targets] = collect_targets(first);
-  const auto [second_surfaces, second_targets] = collect_targets(second);
-  return !(first_surfaces & second_surfaces).empty() &&
-         std::ranges::find_first_of(first_targets, second_targets) != first_targets.end();
 }
 
 /// Empty if `show` lacks a list or cue of the request.
@@ -319,6 +316,7 @@ class DuplicateRules {
   void undo_gos(const Press& press) {
     using enum TransportVerb;
     const auto verb = press.operation.verb;
+    const auto [surfaces, layers] = press.collect_clip_layers();
     for (auto& go : originals_) {
       if (fires_cue(verb) && go.press.get_console() == press.get_console() &&
           go.press.operation.list == press.operation.list)
@@ -328,10 +326,11 @@ class DuplicateRules {
                   frame_rate_.count_frames(2 * kGroupRetryWindow) <
               press.logged->stamped.received_frame)
         continue;
+      const auto [go_surfaces, go_layers] = go.press.collect_clip_layers();
       const bool uses_playhead =
           uses_list(verb) && verb != kStopCue && press.operation.list == go.press.operation.list;
       if (verb != kStop && !is_panic(verb) && !uses_playhead &&
-          !have_common_target(press, go.press))
+          ((layers & go_layers).none() || (surfaces & go_surfaces).empty()))
         continue;
       auto& undo =
           go.undos

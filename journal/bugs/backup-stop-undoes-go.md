@@ -18,7 +18,7 @@ The first console's next GO on that list now ends the repeats, except those afte
 after it; the copy must now arrive no earlier. In two simulator seeds, a copy whose cue a load had removed was refused without `go_ambiguous`.
 
 **Cost.** That cue starts twice. If two consoles send commands in different orders, some copies run. Later fixes refined the rules for
-[dense actions](lost-message-repeats-dense-sequence.md), [the end of the repeats](next-go-ends-needed-repeat.md), [fades](lost-fade-overwrites-go.md) and
+[dense actions](lost-message-repeats-dense-sequence.md), [the end of the repeats](next-go-ends-needed-repeat.md) and
 [overtaken retries](overtaken-copy-fires-again.md).
 
 **Limit.** An unnumbered GO stays a duplicate if its request has other operations, or if its console has used the list's playhead

@@ -25,4 +25,5 @@ and the controls `CopyThatCannotBeARetryFiresAfterALostGoOfALaterCue`, `CopyFire
 
 Requests have no sequence number, so any rule gets one wrong. For consecutive cues of a console with request ids, which retries, the rule takes 1.
 History 2 then ends on 18, as in release 91e9335; that is the cost of this fix. Otherwise it takes 2, so the earlier cue stays if the overtaking GO
-skips a cue, or if the network swaps two OSC or MSC GOs. `KnownBugConsoleOrderTest` shows both errors.
+skips a cue, or if the network swaps two OSC or MSC GOs. A copy that its console's Stop has overtaken fires for the same reason.
+`KnownBugConsoleOrderTest` shows both errors.

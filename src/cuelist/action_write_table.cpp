@@ -3,7 +3,14 @@
 namespace cuelock {
 namespace {
 
-enum Property : std::uint8_t { kClip, kPosition, kPauseState, kOpacity, kAttenuation };
+enum Property : std::uint8_t {
+  kClip,
+  kPosition,
+  kPauseState,
+  kOpacity,
+  kAttenuation,
+  kPropertyCount
+};
 
 /// The first and the last property that `type` sets.
 std::pair<Property, Property> get_property_range(ActionType type) {
@@ -29,7 +36,7 @@ void visit_properties(const std::vector<Action>& actions, const auto& visit) {
   for (const auto& action : actions) {
     const auto range = get_property_range(action.type);
     action.surfaces.visit_members([&](SurfaceId surface) {
-      const auto offset = ((surface.value * kLayerCount) + action.layer) * kLayerPropertyCount;
+      const auto offset = ((surface.value * kLayerCount) + action.layer) * kPropertyCount;
       for (std::size_t property = range.first; property <= range.second; ++property)
         visit(offset + property);
     });
@@ -37,14 +44,6 @@ void visit_properties(const std::vector<Action>& actions, const auto& visit) {
 }
 
 }  // namespace
-
-PropertySet get_written_properties(const Action& action) {
-  const auto [first, last] = get_property_range(action.type);
-  PropertySet properties;
-  for (std::size_t property = first; property <= last; ++property)
-    properties.set((action.layer * kLayerPropertyCount) + property);
-  return properties;
-}
 
 void ActionWriteTable::add_writes(const std::vector<Action>& actions, LogIndex index,
                                   ShowFrame frame) {

@@ -1,19 +1,11 @@
 #pragma once
 
-#include <bitset>
 #include <optional>
 #include <vector>
 
 #include "model/operation.h"
 
 namespace cuelock {
-
-/// The clip, position, pause state, opacity and level of a layer.
-inline constexpr std::size_t kLayerPropertyCount = 5;
-/// By layer, then property.
-using PropertySet = std::bitset<kLayerCount * kLayerPropertyCount>;
-
-[[nodiscard]] PropertySet get_written_properties(const Action& action);
 
 /// For each property of each layer and surface, the last request of one console that set it.
 /// Actions that set different properties have the same result in either order.

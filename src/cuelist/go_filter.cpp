@@ -71,16 +71,17 @@ std::vector<GoFilter::RecentOperation> GoFilter::list_operations(const StampedRe
       if (verb == kGo && cue_number.empty()) cue_number = selected;
     }
     RecentOperation added{.verb = verb, .cue_number = cue_number, .list = operation.list};
-    const auto add_properties = [&](const std::vector<Action>& actions) {
+    const auto add_layers = [&](const std::vector<Action>& actions) {
       for (const auto& action : actions) {
+        if (action.type != ActionType::kPlay && action.type != ActionType::kStop) continue;
         added.surfaces = added.surfaces | action.surfaces;
-        added.properties |= get_written_properties(action);
+        added.layers.set(action.layer);
       }
     };
-    add_properties(operation.actions);
+    add_layers(operation.actions);
     if (stamped.resolution && operations.size() < stamped.resolution->operations.size()) {
       added.resolved = {stamped.resolution, &stamped.resolution->operations[operations.size()]};
-      for (const auto& step : added.resolved->steps) add_properties(step.actions);
+      for (const auto& step : added.resolved->steps) add_layers(step.actions);
     }
     Request content{.command = TransportCommand{{std::move(operation)}}};
     if (verb == kActions) content.delay_frames = request.delay_frames;
@@ -394,9 +395,9 @@ void GoFilter::mark_undone_gos(const RecentOperation& operation) {
     const bool uses_playhead = (is_go(verb) || verb == kSetPlayhead) && operation.list == go.list;
     if (uses_playhead && fires_cue(verb) && go.senders.front().console == console)
       remove_repaired_undos(go, operation);
-    const bool overwrites_go =
-        (operation.properties & go.properties).any() && !(operation.surfaces & go.surfaces).empty();
-    if (!(verb == kStop || is_panic(verb) || uses_playhead || overwrites_go) ||
+    const bool replaces_clip =
+        (operation.layers & go.layers).any() && !(operation.surfaces & go.surfaces).empty();
+    if (!(verb == kStop || is_panic(verb) || uses_playhead || replaces_clip) ||
         !fires_cue(go.verb) || std::ranges::count(go.senders, console, &Sender::console) > 0)
       continue;
     auto undo = std::ranges::find(go.undos, console, &Undo::console);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <map>
 
@@ -82,10 +83,10 @@ class GoFilter {
     std::string cue_number;
     /// That of the original, then the first duplicate of each other console or broadcast source.
     std::vector<Sender> senders;
-    /// The resolved list, and what the actions of the operation set.
+    /// The resolved list, and where the operation plays or stops a clip.
     std::string list;
     SurfaceSet surfaces;
-    PropertySet properties;
+    std::bitset<kLayerCount> layers;
     /// Of a GO. The first of each console.
     std::vector<Undo> undos;
     std::optional<ShowFrame> at_frame;

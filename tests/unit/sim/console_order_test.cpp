@@ -265,15 +265,10 @@ TEST_F(ConsoleOrderTest, RandomGosWithALostOneEndAsWithoutTheLoss) {
   }
 }
 
-TEST_F(ConsoleOrderTest, GoFiresAgainAfterALostFadeOfItsLayerButNotAfterALevel) {
-  for (const auto type : {ActionType::kFade, ActionType::kLevel}) {
-    send_go("main", "1");
-    send_request(make_action_request(
-        "backup", {.type = type, .surfaces = {kSurface0}, .opacity = kFullOpacity / 2}));
-    EXPECT_EQ(send_go("backup", "1").reason,
-              type == ActionType::kFade ? RefusalReason::kNone : RefusalReason::kDuplicateGo);
-    advance_time(600ms);
-  }
+TEST_F(ConsoleOrderTest, FadeThatOnlyTheBackupSendsDoesNotLetItsCopyFire) {
+  send_go("main", "1");
+  send_request(make_action_request("backup", {ActionType::kFade, {kSurface0}}));
+  EXPECT_THAT(send_go("backup", "1"), is_refused(RefusalReason::kDuplicateGo));
 }
 
 using KnownBugConsoleOrderTest = ConsoleOrderTest;
@@ -294,6 +289,16 @@ TEST_F(KnownBugConsoleOrderTest, DatagramThatTheNextGoOvertookDoesNotFire) {
   send_go("main", "2");
   constexpr auto kJournalPath = "journal/bugs/overtaken-copy-fires-again.md";
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_playhead(), 2) << kJournalPath, kJournalPath);
+}
+
+TEST_F(KnownBugConsoleOrderTest, LostFadeDoesNotApplyToTheClipOfTheNextGo) {
+  send_go("main", "1");
+  send_request(make_action_request("backup", {ActionType::kFade, {kSurface0}}));
+  send_go("backup", "1");
+  advance_time(200ms);
+  constexpr auto kJournalPath = "journal/bugs/lost-fade-overwrites-go.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(compute_playback().opacities[0], kFullOpacity) << kJournalPath,
+                          kJournalPath);
 }
 
 }  // namespace
