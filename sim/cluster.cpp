@@ -143,11 +143,13 @@ void Cluster::send_message(Host& sender, const OutgoingMessage& outgoing) {
   }
 }
 
-const Attempt& Cluster::submit_request(NodeId voter, Request request, Duration uncertainty) {
+const Attempt& Cluster::submit_request(NodeId voter, Request request, Duration uncertainty,
+                                       bool has_later_input) {
   CUELOCK_INVARIANT(validate_request(request, merge_media_versions(rig_)).has_value());
   const AttemptId id(attempts_.size());
   const auto& attempt = attempts_.emplace_back(Attempt{id, voter, request, get_time()});
-  get_host(voter).enqueue_request(id, std::move(request), uncertainty);
+  get_host(voter).enqueue_request(id, std::move(request),
+                                  {.uncertainty = uncertainty, .has_later_input = has_later_input});
   for (auto* observer : observers_) observer->observe_request(attempt);
   return attempt;
 }

@@ -26,7 +26,8 @@ class Cluster {
 
   /// An attempt gets no reply if `voter` is stopped, or is killed before it answers. The voter
   /// assumes that the request may have arrived up to `uncertainty` earlier, as in a stalled stream.
-  const Attempt& submit_request(NodeId voter, Request request, Duration uncertainty = {});
+  const Attempt& submit_request(NodeId voter, Request request, Duration uncertainty = {},
+                                bool has_later_input = false);
   const SinkAttempt& submit_sink_command(NodeId voter, SinkCommand command);
   /// Over HTTP a move has a reply, and over OSC or MSC none.
   const LevelAttempt& submit_level(NodeId voter, const Action& action, bool has_reply = false);

@@ -126,10 +126,11 @@ Arrival Host::get_stream_arrival(LocalTime arrival) const {
   return {latest, latest - std::min(arrival, clock_.to_local_time(pause_start_))};
 }
 
-void Host::enqueue_request(AttemptId attempt, Request request, Duration uncertainty) {
-  enqueue_input([this, attempt, uncertainty, queued = std::move(request)](LocalTime arrival) {
-    const auto interval =
-        has_verb(queued, is_panic) ? get_stream_arrival(arrival) : Arrival{arrival, uncertainty};
+void Host::enqueue_request(AttemptId attempt, Request request, Arrival backlog) {
+  enqueue_input([this, attempt, backlog, queued = std::move(request)](LocalTime arrival) {
+    auto interval = backlog;
+    interval.latest = arrival;
+    if (has_verb(queued, is_panic)) interval = get_stream_arrival(arrival);
     process_->voter->submit_request(attempt, EncodedRequest(queued), interval);
   });
 }

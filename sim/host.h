@@ -62,7 +62,8 @@ class Host final : private TickRecorder {
   /// Such a host gets panics and sink commands through a stream, as over TCP: those that arrive
   /// during a pause have the time of the last input.
   [[nodiscard]] bool has_stream_input() const { return id_.value % 2 == 1; }
-  void enqueue_request(AttemptId attempt, Request request, Duration uncertainty);
+  /// The host sets `backlog.latest`.
+  void enqueue_request(AttemptId attempt, Request request, Arrival backlog);
   void enqueue_sink_command(AttemptId attempt, SinkCommand command);
   /// `submit` gets the input's arrival time.
   void enqueue_voter_input(const std::function<void(Voter&, LocalTime)>& submit);

@@ -8,6 +8,8 @@
 
 **Fix.** `ForwardedRequests` carries the uncertainty, and the leader also looks for an original within 500 ms of the start of the stall.
 
-**Cost.** One field in a message between voters. After such a stall, a console's own command is refused if it equals an uncopied one from up to 950 ms before.
+The first version also did so for the last command of a TCP backlog, whose time is exact. A second model tester lost a new GO, Stop or action that way, in 9 of 9 runs.
+
+**Cost.** Two fields in a message between voters. After such a stall, a console's own command is refused if it equals an uncopied one from up to 950 ms before.
 
 **Test.** `GroupedRetryTest.CopyFromAStalledStreamCountsFromTheStartOfTheStall`

@@ -164,6 +164,8 @@ struct ForwardedRequests {
   bool is_ambiguous = false;
   /// The requests waited in a stalled stream, and may have arrived this many frames earlier.
   std::int64_t uncertainty_frames = 0;
+  /// Arrival::has_later_input. Without it, a TCP request has an exact time.
+  bool has_later_input = false;
 };
 
 /// From a reader's voter to all others, so that a new leader is already locked.

@@ -142,7 +142,9 @@ std::optional<Refusal> refuse_duplicate(StampedRequest& stamped,
       filter.find_original(stamped, show_inputs.show, failure_frame, source.uncertainty_frames);
   // A copy can also be late because of an outage, or because a stalled stream has renewed its time.
   auto frames = may_be_retry ? inputs.outage_frames : std::vector<ShowFrame>();
-  if (source.uncertainty_frames > 0)
+  // No command of a MIDI backlog has a time.
+  if (source.uncertainty_frames > 0 &&
+      (source.has_later_input || stamped.request.request_id.starts_with("msc-")))
     frames.push_back(stamped.received_frame - source.uncertainty_frames);
   for (const auto frame : frames) {
     if (duplicate || frame <= ShowFrame()) continue;

@@ -31,6 +31,7 @@ void Gateway::submit_request(AttemptId attempt, EncodedRequest request, LocalTim
   Attempt added{attempt, std::move(request), received_frame, arrival, arrival + kRequestTimeout};
   added.latest_arrival = std::max(arrival, interval.latest);
   added.uncertainty = interval.uncertainty;
+  added.has_later_input = interval.has_later_input && interval.uncertainty > Duration();
   added.is_superseded = is_superseded;
   added.previous_go_index = ledger_.get_state().last_go_index;
   const auto console = added.request.console_hash;
@@ -296,6 +297,7 @@ void Gateway::forward_request(const Attempt& attempt, ShowFrame received_frame,
       forwarded_.back().received_frame != received_frame ||
       (request.sets_levels && forwarded_.back().level_time != request.level_time) ||
       forwarded_.back().uncertainty_frames != uncertainty_frames ||
+      forwarded_.back().has_later_input != attempt.has_later_input ||
       forwarded_.back().scope != attempt.scope ||
       forwarded_.back().is_ambiguous != attempt.is_ambiguous) {
     forwarded_
@@ -306,7 +308,8 @@ void Gateway::forward_request(const Attempt& attempt, ShowFrame received_frame,
                                         .sender = context_.incarnation,
                                         .log_position = ledger_.get_position(),
                                         .is_ambiguous = attempt.is_ambiguous,
-                                        .uncertainty_frames = uncertainty_frames})
+                                        .uncertainty_frames = uncertainty_frames,
+                                        .has_later_input = attempt.has_later_input})
         .payloads.reserve(kDatagramPayloadBudget);
   }
   forwarded_.back().last_sequence = attempt.sequence;

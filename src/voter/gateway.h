@@ -69,6 +69,7 @@ class Gateway {
     LocalTime latest_arrival;
     /// It may have arrived this much before `latest_arrival`.
     Duration uncertainty{};
+    bool has_later_input = false;
     LogIndex previous_go_index;
     LocalTime admission_time;
     /// A record of its id in an earlier scope belongs to another request.

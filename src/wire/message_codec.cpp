@@ -43,7 +43,8 @@ CUELOCK_SCHEMA(AppendReply, term, received_index, durable_index, resend_after, s
                sync_duration, has_fast_sink_link)
 CUELOCK_SCHEMA(Handover, term)
 CUELOCK_SCHEMA(ForwardedRequests, received_frame, level_time, scope, sizes, payloads, last_sequence,
-               predecessor_sequence, sender, log_position, is_ambiguous, uncertainty_frames)
+               predecessor_sequence, sender, log_position, is_ambiguous, uncertainty_frames,
+               has_later_input)
 CUELOCK_SCHEMA(RetryQuery, sent_at, indexes)
 CUELOCK_SCHEMA(RetryReport, answered_indexes, query_sender, query, answer_ages, start_frame, scope,
                show_index)

@@ -9,7 +9,7 @@ class GroupedRetryTest : public ShowScenario {
  protected:
   void SetUp() override {
     ShowScenario::SetUp();
-    load_list(make_list(4));
+    load_list(make_list(8));
     advance_time(1s);
     ASSERT_THAT(send_request(make_transport(TransportVerb::kGo, {}, "main")), is_acknowledged());
   }
@@ -67,12 +67,20 @@ TEST_F(GroupedRetryTest, GoFromLongBeforeTheOutageHasNoLateCopy) {
 }
 
 TEST_F(GroupedRetryTest, CopyFromAStalledStreamCountsFromTheStartOfTheStall) {
-  for (const auto age : {550ms, 950ms}) {
+  using enum RefusalReason;
+  // The last command of a TCP backlog has an exact time.
+  const std::vector<std::tuple<Duration, std::string, bool, RefusalReason>> cases{
+      {550ms, "osc-", true, kDuplicateGo},
+      {550ms, "msc-", false, kDuplicateGo},
+      {550ms, "osc-", false, kNone},
+      {950ms, "osc-", true, kNone}};
+  for (const auto& [age, id_prefix, has_later_input, expected] : cases) {
     advance_time(age);
     auto copy = make_transport(TransportVerb::kGo, {}, "backup");
-    copy.request_id.insert(0, "osc-");
-    const auto reply = wait_for_reply(cluster_->submit_request(list_followers()[0], copy, 380ms));
-    EXPECT_EQ(reply.reason, age == 550ms ? RefusalReason::kDuplicateGo : RefusalReason::kNone);
+    copy.request_id.insert(0, id_prefix);
+    const auto& attempt =
+        cluster_->submit_request(list_followers()[0], copy, 380ms, has_later_input);
+    EXPECT_EQ(wait_for_reply(attempt).reason, expected);
     advance_time(1s);
     send_request(make_transport(TransportVerb::kGo, {}, "main"));
   }
