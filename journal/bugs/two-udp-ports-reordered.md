@@ -6,6 +6,9 @@
 
 **Cause.** The [sort of a backlog](stalled-connections-reordered.md) keeps the order of each stream, and all datagram sockets counted as one.
 
-**Fix.** Datagrams are sorted by their own times, which already ascend for each socket.
+**Fix.** Datagrams are sorted by their own times, which already ascend for each socket. A second model tester showed that this, and
+[the fix for faders](stalled-fader-inputs-reordered.md), needed a detected stall of 80 ms. Now every batch that has only datagrams is put in order.
 
-**Test.** `BacklogOrderTest.DatagramsOfTwoSocketsKeepTheirOwnTimes`
+**Limit.** In a stall of under 80 ms, a batch that also has TCP or MIDI input runs in the order of reading, because nothing marks the uncertain times in it.
+
+**Tests.** `BacklogOrderTest.DatagramsOfTwoSocketsKeepTheirOwnTimes`, `ShortStallTest.OrdersABatchByArrivalOnlyIfAllOfItIsDatagrams`

@@ -33,6 +33,12 @@ void move_elements(std::vector<Element>& source, std::vector<Element>& destinati
   }
 }
 
+bool is_in_arrival_order(const ControlInput& input) {
+  return std::ranges::is_sorted(input.attempts, {},
+                                [](const auto& attempt) { return attempt.arrival.latest; }) &&
+         std::ranges::is_sorted(input.levels, {}, &LevelInput::arrival);
+}
+
 void remove_superseded_levels(std::vector<LevelInput>& levels) {
   std::array<SurfaceSet, kLayerCount> later_surfaces;
   for (auto& level : std::views::reverse(levels)) {
@@ -74,7 +80,10 @@ struct ControlHub::State {
     if (delay_count < kMaxPublishDelayCount && stall_detector &&
         stall_detector->is_reading_backlog())
       return boost::asio::post(io_context, [this, delay_count] { publish_input(delay_count + 1); });
-    if (delay_count > 0) {
+    // In a stall that is too short to be detected, only the times of datagrams are known to be
+    // exact.
+    const bool has_only_datagrams = !std::exchange(has_stream_input, false);
+    if (delay_count > 0 || (has_only_datagrams && !is_in_arrival_order(*staged_input))) {
       sort_by_arrival(staged_input->attempts);
       remove_outdated_levels(staged_input->levels);
     }
@@ -153,6 +162,8 @@ struct ControlHub::State {
   std::int64_t command_count = 0;
 
   std::optional<ControlInput> staged_input;
+  /// Whether a request or level of `staged_input` is from a stream.
+  bool has_stream_input = false;
   std::mutex input_mutex;
   ControlInput published_input;
 
@@ -226,6 +237,7 @@ std::string ControlHub::generate_request_id(std::string_view prefix) {
 void ControlHub::submit_request(const Request& request, Arrival arrival, ReplyHandler on_reply,
                                 std::uint64_t connection_id) {
   ++state_->command_count;
+  state_->has_stream_input |= arrival.stream_id != 0;
   state_->attempts.add_request(connection_id, request, arrival, std::move(on_reply),
                                state_->stage_input());
 }
@@ -239,6 +251,7 @@ void ControlHub::submit_sink_command(SinkVerb verb, NodeId player, Arrival arriv
 void ControlHub::submit_level(const Action& action, Arrival arrival, std::string group,
                               LocalTime latest_arrival) {
   ++state_->command_count;
+  state_->has_stream_input |= arrival.stream_id != 0;
   const bool is_expired = arrival.is_expired(read_monotonic_clock());
   state_->stage_input().levels.push_back(
       {action, is_expired ? arrival.get_earliest() : arrival.latest,

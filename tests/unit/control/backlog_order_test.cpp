@@ -127,6 +127,22 @@ TEST(LevelBacklogTest, ValueThatIsReadLaterLosesOnlyToOneThatCertainlyArrivedLat
                                     SurfaceSet{first}));
 }
 
+TEST(ShortStallTest, OrdersABatchByArrivalOnlyIfAllOfItIsDatagrams) {
+  const Rig rig = make_control_rig();
+  ControlHub hub(rig, NodeId(0), {.on_input = [] {}});
+  for (const std::uint64_t stream_id : {1, 0}) {
+    for (const auto& arrival :
+         {Arrival{LocalTime(50ms), {}, stream_id}, Arrival{LocalTime(30ms)}}) {
+      hub.submit_request({"a", "console", Cue()}, arrival, [](const Reply&) {});
+      hub.submit_level({ActionType::kLevel, {SurfaceId(0)}}, arrival);
+    }
+    run_handlers(hub);
+    const auto input = hub.take_input();
+    EXPECT_EQ(input.attempts.at(0).arrival.latest, LocalTime(stream_id == 0 ? 30ms : 50ms));
+    EXPECT_EQ(input.levels.size(), stream_id == 0 ? 1 : 2);
+  }
+}
+
 TEST(KnownBugBacklogTest, LaterInputDoesNotRenewAFaderValue) {
   const Rig rig = make_control_rig();
   ControlHub hub(rig, NodeId(0), {.on_input = [] {}});
