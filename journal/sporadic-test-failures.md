@@ -119,3 +119,9 @@ wake-ups, unlocks, sends and polls, by up to 2 ms often or up to 400 ms rarely. 
 Of 1,025 runs of 19 test programs, 17 hung in that test, among them every run on a single core. One other failed:
 `FetchesAChunkForPlaybackWithoutThePass` lost its only fetch to the 250 ms timeout, and never polled again as a player does. With heavier
 delays it failed in 3 of 20 runs, and in none since it polls.
+
+## A withheld request that the page retried
+
+With injected stalls, `test_go_does_not_overtake_a_delayed_playhead_move` saw two Next requests and then the GO. Only a change of the
+page's voter sends a second attempt while the first is unanswered, and the test withheld only the first, so the GO was rightly sent.
+The script now withholds those retries too, until the page sends another command or the test delivers them.

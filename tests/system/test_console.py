@@ -44,11 +44,14 @@ socket.addEventListener("message", ({ data }) => {
   if (body?.status) arguments[0](body);
 });
 deliverMessage();"""
-# Records the page's requests, and withholds the first one for the path `heldPath`. With
+# Records the page's requests, and withholds the first one for the path `heldPath`. A stall can make
+# the page retry it on another voter, so its retries before any other command wait with it. With
 # `stopsClock`, no timeout of the page expires afterwards, however slowly the test runs.
 HOLD_REQUEST_SCRIPT = """
 const [heldPath, stopsClock] = arguments;
 const send = WebSocket.prototype.send;
+const heldSends = [];
+let heldId;
 window.requests = [];
 WebSocket.prototype.send = function (text) {
   const message = JSON.parse(text);
@@ -56,7 +59,16 @@ WebSocket.prototype.send = function (text) {
   const request = { ...message, socket: this };
   request.deliverMessage = () => send.call(this, JSON.stringify(message));
   if (message.body) requests.push(request);
+  if (heldId && message.path === heldPath && message.body.request_id === heldId)
+    return heldSends.push(request.deliverMessage);
+  if (message.body) heldId = undefined;
   if (message.path !== heldPath || window.attempts) return request.deliverMessage();
+  heldId = message.body?.request_id;
+  heldSends.push(request.deliverMessage);
+  request.deliverMessage = () => {
+    heldId = undefined;
+    for (const sendMessage of heldSends) sendMessage();
+  };
   window.attempts = [request];
   const time = performance.now();
   if (stopsClock) performance.now = () => time;
