@@ -280,6 +280,14 @@ TEST_F(KnownBugConsoleOrderTest, CopyWithARequestIdFiresAfterALostGoOfALaterCue)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_playhead(), 1) << kJournalPath, kJournalPath);
 }
 
+TEST_F(KnownBugConsoleOrderTest, CopyThatAGoWhichSkipsACueOvertookDoesNotFire) {
+  send_go("main", "1");
+  for (const auto* console : {"backup", "main"}) send_go(console, "3");
+  send_go("backup", "1");
+  constexpr auto kJournalPath = "journal/bugs/overtaken-copy-fires-again.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_playhead(), 3) << kJournalPath, kJournalPath);
+}
+
 TEST_F(KnownBugConsoleOrderTest, DatagramThatTheNextGoOvertookDoesNotFire) {
   send_go("main", "1");
   send_go("backup", "2");
