@@ -12,7 +12,8 @@ The update or start after a load began at that offset, so the new cue counted as
 
 **Tests.** `ChaseInterruptionTest.CueThatALoadAddsWithinTheLeadOfAClockSkipRuns` and `...RunsAfterAnArm`, both seen to fail without the fix.
 
-**Open.** The added cue still does not run if another cue of its list, with a later trigger, has already run early in the skip. A disarm and an arm give its state.
+**Open.** The added cue still does not run if another cue of its list, on the same or a later frame, has already run early in the skip.
+Seeds 72016867 and 72025272 showed this in a later sweep. A disarm and an arm give its state.
 `KnownBugChaseTest.CueThatALoadAddsBeforeACueThatRanEarlyRuns` is an expected failure.
 
 If the two cues play on one layer, no fix can run each once and end with the later clip. For cues on different layers, an anchor would have to
