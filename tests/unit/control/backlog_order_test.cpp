@@ -143,6 +143,17 @@ TEST(ShortStallTest, OrdersABatchByArrivalOnlyIfAllOfItIsDatagrams) {
   }
 }
 
+TEST(KnownBugBacklogTest, OlderStreamValueDoesNotReplaceADatagramInAShortStall) {
+  const Rig rig = make_control_rig();
+  ControlHub hub(rig, NodeId(0), {.on_input = [] {}});
+  for (const auto& arrival : {Arrival{LocalTime(50ms)}, Arrival{LocalTime(30ms), {}, 1}})
+    hub.submit_level({ActionType::kLevel, {SurfaceId(0)}}, arrival);
+  run_handlers(hub);
+  const auto time = hub.take_input().levels.back().arrival;
+  constexpr auto kJournalPath = "journal/bugs/short-stall-reorders-mixed-inputs.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(time == LocalTime(50ms)) << kJournalPath, kJournalPath);
+}
+
 TEST(KnownBugBacklogTest, LaterInputDoesNotRenewAFaderValue) {
   const Rig rig = make_control_rig();
   ControlHub hub(rig, NodeId(0), {.on_input = [] {}});

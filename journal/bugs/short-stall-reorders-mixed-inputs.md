@@ -1,0 +1,11 @@
+# In a stall of under 80 ms, TCP input and other input run socket by socket (open)
+
+**Found by** an independent model tester's random fader values. After [the fix for datagrams](two-udp-ports-reordered.md), 5 of 30 trials still ended
+on an older value, all in stalls of 30 or 60 ms with HTTP or OSC TCP among the inputs. By reading, commands are reordered in the same way.
+
+**Cause.** A voter detects only stalls of over 80 ms, and only then marks the TCP messages whose time later input has renewed. Sorting without those marks
+would move the first command of a connection behind later ones.
+
+**Test.** `KnownBugBacklogTest.OlderStreamValueDoesNotReplaceADatagramInAShortStall`.
+
+Marking every TCP message that has input behind it would permit the sort. No fix was tried.
