@@ -2,6 +2,7 @@
 #include <charconv>
 #include <cmath>
 #include <fstream>
+#include <utility>
 
 #include "model/request.h"
 #include "runtime/child_process.h"
@@ -43,7 +44,14 @@ std::optional<double> parse_seconds(std::string_view text) {
 }
 
 /// The number of frame periods that the shown packets span. Unset if a packet has no timestamp.
-std::optional<double> measure_frame_count(const std::filesystem::path& path, double fps) {
+/// With `may_be_joined`, a jump of the timestamps starts another part, and the parts add up.
+std::optional<double> measure_frame_count(const std::filesystem::path& path, double fps,
+                                          bool may_be_joined) {
+  // Smaller steps are reordered frames and still passages. ffmpeg has the same forward limit.
+  constexpr double kMaxBackwardStepS = 1;
+  constexpr double kMaxForwardStepS = 10;
+  double earlier_parts_s = 0;
+  double previous_time_s = 0;
   double start_s = HUGE_VAL;
   double end_s = -HUGE_VAL;
   for (const std::string_view line :
@@ -54,26 +62,34 @@ std::optional<double> measure_frame_count(const std::filesystem::path& path, dou
     const auto time_s = parse_seconds(line.substr(kPrefix.size()));
     if (!time_s) return std::nullopt;
     const auto duration_s = parse_seconds(line.substr(line.find(',', kPrefix.size()) + 1));
+    const double step_s = *time_s - std::exchange(previous_time_s, *time_s);
+    if (may_be_joined && end_s > start_s &&
+        (step_s < -kMaxBackwardStepS || step_s > kMaxForwardStepS)) {
+      earlier_parts_s += end_s - start_s;
+      start_s = end_s = *time_s;
+    }
     start_s = std::min(start_s, *time_s);
     end_s = std::max(end_s, *time_s + duration_s.value_or(1 / fps));
   }
   if (end_s <= start_s) return std::nullopt;
-  return (end_s - start_s) * fps;
+  return (earlier_parts_s + end_s - start_s) * fps;
 }
 
 /// The count ignores edit lists, later fragments and a variable rate. `duration_s` reveals those,
 /// but may also be that of a longer audio stream, so the packets decide.
 SourceTiming correct_frame_count(const std::filesystem::path& path, SourceTiming timing,
-                                 std::optional<double> duration_s) {
+                                 std::optional<double> duration_s, bool may_be_joined) {
   const double fps = static_cast<double>(timing.frame_rate.numerator) /
                      static_cast<double>(timing.frame_rate.denominator);
   const auto differs = [&](double frame_count) {
     return std::abs(frame_count - static_cast<double>(timing.frame_count)) > kMaxFrameCountError;
   };
   if (!duration_s || !differs(*duration_s * fps)) return timing;
-  if (const auto measured = measure_frame_count(path, fps); measured && differs(*measured)) {
-    timing.frame_count = std::llround(std::clamp<double>(*measured, 1, kMaxFrameCount));
-  }
+  const auto measured = measure_frame_count(path, fps, may_be_joined);
+  // A short joined part can pass for reordered frames, but these formats omit no packet.
+  const double min_count = may_be_joined ? static_cast<double>(timing.frame_count) : 1;
+  if (measured && differs(*measured))
+    timing.frame_count = std::llround(std::clamp<double>(*measured, min_count, kMaxFrameCount));
   return timing;
 }
 
@@ -99,8 +115,8 @@ Result<SourceTiming> run_ffprobe(const std::filesystem::path& path, const std::s
     if (!line.starts_with("format_name=")) diagnostic = line;
   }
   // Files of these formats may be concatenated, which makes their timestamps discontinuous.
-  if (std::set<std::string>{"mpegts", "mpeg", "ogg"}.contains(entries["format_name"]))
-    duration_s.reset();
+  const bool may_be_joined =
+      std::set<std::string>{"mpegts", "mpeg", "ogg"}.contains(entries["format_name"]);
   if (diagnostic.starts_with("/usr/bin/env:")) {
     return make_error("ffprobe is not on PATH; install the package ffmpeg");
   }
@@ -111,7 +127,7 @@ Result<SourceTiming> run_ffprobe(const std::filesystem::path& path, const std::s
   const std::string& average = entries["avg_frame_rate"];
   return parse_frame_rate(average == "0/0" ? entries["r_frame_rate"] : average)
       .map([&](FrameRate rate) {
-        return correct_frame_count(path, {frame_count, rate}, duration_s);
+        return correct_frame_count(path, {frame_count, rate}, duration_s, may_be_joined);
       });
 }
 

@@ -48,6 +48,14 @@ TEST_F(TimingProbe, CountsThePacketsOfAJoinedTransportStream) {
   EXPECT_EQ(probe_timing(directory_.get_path() / "joined.ts").value().frame_count, 250);
 }
 
+TEST_F(TimingProbe, KeepsAStillPassageOfAJoinedTransportStream) {
+  const std::string filter = "-vf \"select='lt(t,1)+eq(n,124)'\" -fps_mode vfr ";
+  EXPECT_EQ(probe_output(input_ + filter + "-c:v mpeg2video", "part.ts").frame_count, 125);
+  const std::string part = read_file(directory_.get_path() / "part.ts").value();
+  write_file(directory_.get_path() / "joined.ts", part + part);
+  EXPECT_EQ(probe_timing(directory_.get_path() / "joined.ts").value().frame_count, 250);
+}
+
 TEST_F(TimingProbe, IgnoresALongerAudioStream) {
   EXPECT_EQ(probe_output(input_ + "-f lavfi -i sine=d=8 -c:v mpeg4 -c:a flac", "audio.mkv"),
             (SourceTiming{125, {25, 1}}));
