@@ -2,7 +2,6 @@
 #include <charconv>
 #include <cmath>
 #include <fstream>
-#include <utility>
 
 #include "model/request.h"
 #include "runtime/child_process.h"
@@ -44,29 +43,34 @@ std::optional<double> parse_seconds(std::string_view text) {
 }
 
 /// The number of frame periods that the shown packets span. Unset if a packet has no timestamp.
-/// With `may_be_joined`, a jump of the timestamps starts another part, and the parts add up.
+/// With `may_be_joined`, a jump of the decoding times starts another part, and the parts add up.
 std::optional<double> measure_frame_count(const std::filesystem::path& path, double fps,
                                           bool may_be_joined) {
-  // Smaller steps are reordered frames and still passages. ffmpeg has the same forward limit.
-  constexpr double kMaxBackwardStepS = 1;
+  // A smaller step is a still passage. ffmpeg has the same limit.
   constexpr double kMaxForwardStepS = 10;
   double earlier_parts_s = 0;
-  double previous_time_s = 0;
+  std::optional<double> previous_decoding_s;
   double start_s = HUGE_VAL;
   double end_s = -HUGE_VAL;
-  for (const std::string_view line :
-       read_ffprobe_lines(path, "-nocount_packets", "packet=pts_time,duration_time,flags", "csv")) {
-    constexpr std::string_view kPrefix = "packet,";
+  for (std::string_view line : read_ffprobe_lines(
+           path, "-nocount_packets", "packet=pts_time,dts_time,duration_time,flags", "csv")) {
     // An edit list marks the packets that it omits with the flag D.
-    if (!line.starts_with(kPrefix) || line.find('D') != std::string_view::npos) continue;
-    const auto time_s = parse_seconds(line.substr(kPrefix.size()));
+    if (!line.starts_with("packet,") || line.find('D') != std::string_view::npos) continue;
+    const auto parse_next_field = [&] {
+      line.remove_prefix(line.find(',') + 1);
+      return parse_seconds(line);
+    };
+    const auto time_s = parse_next_field();
     if (!time_s) return std::nullopt;
-    const auto duration_s = parse_seconds(line.substr(line.find(',', kPrefix.size()) + 1));
-    const double step_s = *time_s - std::exchange(previous_time_s, *time_s);
-    if (may_be_joined && end_s > start_s &&
-        (step_s < -kMaxBackwardStepS || step_s > kMaxForwardStepS)) {
-      earlier_parts_s += end_s - start_s;
-      start_s = end_s = *time_s;
+    const auto decoding_s = parse_next_field();
+    const auto duration_s = parse_next_field();
+    if (may_be_joined && decoding_s) {
+      const double step_s = *decoding_s - previous_decoding_s.value_or(*decoding_s);
+      previous_decoding_s = decoding_s;
+      if (step_s < 0 || step_s > kMaxForwardStepS) {
+        earlier_parts_s += end_s - start_s;
+        start_s = end_s = *time_s;
+      }
     }
     start_s = std::min(start_s, *time_s);
     end_s = std::max(end_s, *time_s + duration_s.value_or(1 / fps));
@@ -86,10 +90,8 @@ SourceTiming correct_frame_count(const std::filesystem::path& path, SourceTiming
   };
   if (!duration_s || !differs(*duration_s * fps)) return timing;
   const auto measured = measure_frame_count(path, fps, may_be_joined);
-  // A short joined part can pass for reordered frames, but these formats omit no packet.
-  const double min_count = may_be_joined ? static_cast<double>(timing.frame_count) : 1;
   if (measured && differs(*measured))
-    timing.frame_count = std::llround(std::clamp<double>(*measured, min_count, kMaxFrameCount));
+    timing.frame_count = std::llround(std::clamp<double>(*measured, 1, kMaxFrameCount));
   return timing;
 }
 

@@ -56,6 +56,12 @@ TEST_F(TimingProbe, KeepsAStillPassageOfAJoinedTransportStream) {
   EXPECT_EQ(probe_timing(directory_.get_path() / "joined.ts").value().frame_count, 250);
 }
 
+TEST_F(TimingProbe, TakesNoReorderedFrameForAJoin) {
+  const std::string filter = "-vf \"select='lt(n,24)+gt(n,99)'\" -fps_mode vfr ";
+  EXPECT_EQ(probe_output(input_ + filter + "-c:v mpeg2video -bf 4 -g 100", "b.ts").frame_count,
+            125);
+}
+
 TEST_F(TimingProbe, IgnoresALongerAudioStream) {
   EXPECT_EQ(probe_output(input_ + "-f lavfi -i sine=d=8 -c:v mpeg4 -c:a flac", "audio.mkv"),
             (SourceTiming{125, {25, 1}}));
