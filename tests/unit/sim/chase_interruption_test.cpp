@@ -786,6 +786,22 @@ TEST_F(KnownBugChaseTest, ShortBackwardJumpDuringAPowerLossRepeatsTheCue) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(numbers.size(), 2) << kJournalFile, kJournalFile);
 }
 
+TEST_F(KnownBugChaseTest, HaltThatSpansAPowerLossRepeatsNoCue) {
+  load_dense_song();
+  roll_from(0, 1500ms);
+  cut_power(nodes_);
+  const auto position = source_->get_position();
+  source_->stand_at(position, true);
+  start_nodes(nodes_);
+  advance_time(2s);
+  source_->roll_from(position);
+  advance_time(8s);
+  const auto numbers = compute_playback().cue_numbers;
+  ASSERT_EQ(std::set(numbers.begin(), numbers.end()).size(), kDenseCueCount);
+  constexpr auto kJournalFile = "journal/bugs/halt-across-power-loss-repeats-cues.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(numbers.size(), kDenseCueCount) << kJournalFile, kJournalFile);
+}
+
 using ListEditTest = ShowScenario;
 
 TEST_F(ListEditTest, PlayheadMovesWithEachLoad) {
