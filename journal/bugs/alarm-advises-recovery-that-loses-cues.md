@@ -10,7 +10,7 @@ Fixed. **Found by** an independent model tester of the core.
 **Fix.** While the sink's log is failing, a recovering voter without a leader warns of `cuelock recover`. It advises a restart of the sink now, and so does a sink
 with neither a leader nor a picture. That advice depends on a read error in the sink's log: after a write error, its process may have the only copy of some entries.
 
-A model tester then found that a sink that presents from its players still advised waiting. It cannot tell that state from a partition, so it refers to the voters' alarm.
+A sink that presents from its players [still advised waiting](presenting-sink-advises-waiting.md).
 
 **Cost.** None.
 

@@ -1,4 +1,4 @@
-# Final answers were lost with every voter's disk
+# Final answers were lost with every voter's disk (partly open)
 
 **Found by** tests with real processes. After every voter lost its disk, recent show loads and service changes were gone,
 and a finally refused GO could fire on retry. Under host stalls, the retry of an acknowledged cue also became `unconfirmed`.

@@ -1,4 +1,4 @@
-# An asset's index depends on what its host has staged
+# An asset's index depends on what its host has staged (partly open)
 
 **Found by** independent model testers of shows and of the operator's tools. After the deletion of an unused version, a GO
 for `intro` showed `encore`. Staging a version again gave another id, or failed without its manifest.

@@ -10,12 +10,10 @@ Stop was new and ran, and its GO was a duplicate, so the stage stayed empty. In 
 that GO's cue again if its console has undone it by a new command: a Stop, a panic, a GO or playhead move on that list, or a play or stop
 on one of its layers. A copy without a cue number takes the original's, so it does not fire the next cue.
 
-**Earlier attempts.** The first covered only numbered GOs after a Stop or panic. A model tester of the clients then showed the
-wrong cue or an empty stage after a lost GO, `stop_cue` or layer stop, in 9 of 9 runs.
+**Earlier attempts.** The first covered only numbered GOs after a Stop or panic. A lost GO, `stop_cue` or layer stop [still left the wrong cue](lost-command-leaves-wrong-cue.md).
 
-The second had three regressions. In a dense sequence of numbered GOs, each repeat undid the next original, so 40 cues ran 79 times.
-The first console's next GO on that list now ends the repeats, except those after a stop. Another tester showed that a copy which was sent before its console's Stop, but delayed, fired
-after it; the copy must now arrive no earlier. In two simulator seeds, a copy whose cue a load had removed was refused without `go_ambiguous`.
+The second had three regressions. [Dense sequences of numbered GOs ran twice](repeated-gos-cascade.md), and
+[a delayed copy fired after its console's Stop](delayed-copy-fires-after-stop.md). In two simulator seeds, a copy whose cue a load had removed was refused without `go_ambiguous`.
 
 **Cost.** That cue starts twice. If two consoles send commands in different orders, some copies run. Later fixes refined the rules for
 [dense actions](lost-message-repeats-dense-sequence.md), [the end of the repeats](next-go-ends-needed-repeat.md) and

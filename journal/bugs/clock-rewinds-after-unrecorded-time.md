@@ -1,4 +1,4 @@
-# The clock can go back after a long unrecorded run
+# The clock can go back after a long unrecorded run (partly open)
 
 Partly fixed; the rest has no fix. Found by the simulator (seed 2045541).
 

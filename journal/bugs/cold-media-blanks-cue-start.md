@@ -1,4 +1,4 @@
-# Uncached media flashed black after a cue's first frame
+# Uncached media flashed black after a cue's first frame (partly open)
 
 Fixed, except for immediate cues on a very slow disk. Found by an independent model tester of the core.
 

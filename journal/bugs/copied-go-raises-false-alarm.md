@@ -8,7 +8,7 @@
 control thread had read the copy.
 
 **Fix.** The voter looks for a committed GO that the lost one would have matched, at any time at which it may have arrived.
-In the first version, one original excused several lost GOs, as a second model tester showed. The voter now pairs its last 32 with different originals.
+In the first version, [one original excused several lost GOs](one-original-excuses-two-lost-gos.md). The voter now pairs its last 32 with different originals.
 
 **Cost.** Up to 32 searches of the recent GOs for each GO that commits while the alarm stands.
 

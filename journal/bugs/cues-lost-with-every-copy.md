@@ -1,4 +1,4 @@
-# Cues are lost after two undetected rollbacks, or by a forced recovery
+# Cues are lost after two undetected rollbacks, or by a forced recovery (open)
 
 Open, with no fix. Found by the Spin model (`LIMIT_TWO_ROLLBACKS`).
 

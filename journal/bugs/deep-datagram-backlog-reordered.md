@@ -12,6 +12,6 @@ after the acknowledged Stop.
 **Cost.** After a stall, other inputs wait for that reading. A backlog that takes over four such turns is still sorted
 in parts.
 
-The same limit let the sort move a TCP Stop with input behind it before an earlier UDP GO.
+The same limit let the sort [move a TCP Stop before an earlier UDP GO](stalled-stop-passes-datagram.md).
 
 **Test.** `DatagramBacklogTest.WholeBacklogOfAStallIsOneInput`

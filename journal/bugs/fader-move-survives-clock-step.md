@@ -1,4 +1,4 @@
-# An old fader value returns after the show clock steps back
+# An old fader value returned after the show clock stepped back
 
 Found by the simulator (seeds 20052404 and 20090319).
 

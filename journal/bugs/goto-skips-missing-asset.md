@@ -9,8 +9,7 @@ clip before.
 **Fix.** Go to and Back are refused as `unknown_asset` if that clip would be on a layer afterwards. A later `play` or `stop` of the
 layer removes the need, also one in the named cue, so Go to can still pass a broken cue.
 
-**First version.** The refusal's message blamed the named cue, as an independent model tester of the clients found. It now says that an
-earlier cue may play the asset, but does not name that cue.
+**First version.** The refusal's message [blamed the named cue](goto-refusal-blames-named-cue.md).
 
 **Cost.** A missing clip that has only faded out refuses them too. A GO with the cue number still fires the cue, without the state.
 

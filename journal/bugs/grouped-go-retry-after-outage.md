@@ -7,7 +7,7 @@
 **Cause.** The [longer window for retries](grouped-go-retry.md) starts at a failure that a leader has seen. There was no leader, and the next one saw healthy voters.
 
 **Fix.** Each voter remembers for 10 s the start of each period of 300 ms or more in which it lacked a quorum or the sink. As the leader, it tries those times too.
-The first version kept only the last, and a second model tester fired two cues with two outages in a row.
+The first version [kept only the last](second-outage-hides-first.md).
 
 **Cost.** One more search for 10 s after each outage. A console's own command is refused once if it equals an uncopied one from the start of the outage, at most 5 s earlier.
 A leader whose process started during the outage does not know its start.

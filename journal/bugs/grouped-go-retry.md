@@ -11,8 +11,7 @@ Generated ids are never retried and are exempt, as is a panic.
 **Failed attempt.** The first version used 5 s for as long as any voter was down. An independent model tester of the cue
 lists showed that it refused the other console's own GO and Stop, in 4 of 4 runs.
 
-The second required an outage of 1 s. A model tester of the clients fired two cues with stalls of 0.6 and 0.9 s, because a
-voter drops its backlog after 450 ms.
+The second required an outage of 1 s, so [a shorter stall fired two cues](grouped-go-retry-after-short-stall.md).
 
 **Cost.** A console's own command is refused once if it equals an uncopied one from the moment of a failure, at most 5 s
 earlier. A GO without a cue number then raises `go_ambiguous`.

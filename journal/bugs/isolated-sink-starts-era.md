@@ -1,4 +1,4 @@
-# A sink that restarted with one voter, while cut off, muted a running show
+# A sink that restarted with one voter, while cut off, muted a running show (partly open)
 
 Fixed unless half of the players restart with them. **Found by** an independent model tester of the core. The last release has it too.
 

@@ -1,4 +1,4 @@
-# A kept cancel undid a cue that was shown
+# A kept cancel undid a cue that was shown (partly open)
 
 Fixed, unless every record of that frame is lost.
 

@@ -14,6 +14,6 @@ without that quorum steps down.
 
 **The sink.** If it could not receive large datagrams, cues were refused as `too_late` while the status said `ready`. Now a sink that hears the leader
 for 2 s without receiving any entry that it lacks tells the voters that it is not presenting. They raise `sink_unreachable` and refuse cues as
-`sink_unavailable`, and no node reports `ready`. Playback continues, and the sink's own status has no alarm. Cues resume when the link is repaired.
+`sink_unavailable`, and no node reports `ready`. Playback continues, and the sink [raises `sink_feed_stalled`](stalled-sink-raises-no-alarm.md). Cues resume when the link is repaired.
 
 **Tests.** `LargeDatagramTest`.

@@ -1,4 +1,4 @@
-# A large snapshot blanked the surface that served it
+# A large snapshot blanked the surface that served it (partly open)
 
 Fixed, unless the partner is the only source. Found by an independent model tester of the core.
 
@@ -14,8 +14,8 @@ existing bounded batches. A sink still gets any snapshot, because the stage is d
 
 **Cost.** While that many cues are scheduled, a player's catch-up time grows with the history.
 
-**Regression.** The first version never sent a large snapshot, so a standby whose partner was the only source stayed off air; a model tester found
-that. A partner that lacks the entries now sends it once the standby has asked in vain for 100 ms. That can blank ticks as before.
+**Regression.** The first version never sent a large snapshot, so a standby whose partner was the only source [stayed off air](standby-gets-no-large-snapshot.md).
+A partner that lacks the entries now sends it once the standby has asked in vain for 100 ms. That can blank ticks as before.
 
 **Test.** `LargeSnapshotTest` has a snapshot above the limit. One below it is still sent in one step, which is not proven harmless:
 `KnownBugRecoveryTest.PartnerSendsASnapshotInBoundedSteps` shows that with 5,000 one-action cues.

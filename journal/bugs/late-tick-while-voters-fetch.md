@@ -1,4 +1,4 @@
-# The sink closes ticks late while voters fetch its log
+# The sink closed ticks late while voters fetched its log
 
 Found by `test_nodes_catch_up_with_any_disk`, which had a tick 19 to 27 ms late in about 1 run of 9.
 

@@ -12,7 +12,7 @@ over to an up-to-date follower whose own have taken at most 3 ms for as long. A 
 **Rejected.** Dating replies by their requests: an overloaded follower would then unseat the leader. Comparing round trips to the followers: the leader cannot
 tell its own link from theirs, so a network that is slow for all would change its leader every second.
 
-**Regression.** The first version counted the time for which the sink holds a deferred probe. At 24 fps, 2 of 80,000 simulated shows had a handover without a fault.
+**Regression.** The first version [counted the time for which the sink holds a deferred probe](deferred-probe-counts-as-slow-link.md).
 
 **Wrong tests.** The first tests used the simulator's random delay, which leaves many messages fast, and passed only because of that regression. With a fixed
 delay they passed again, but a reviewer saw that one had also found a real weakness: a single fast reply made a follower a successor. It now needs 1 s of them.

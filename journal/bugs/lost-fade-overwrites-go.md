@@ -13,7 +13,7 @@ By reading, a seek or pause does the same.
 **Failed attempt.** Any action counted that sets a property that the cue sets. None of the 150 sequences then ended wrongly, but an independent model tester
 found two regressions, so it was undone:
 
-- Without any fault, two consoles that sampled one fade at their own times fired 10 GOs 20 times.
-- A retried GO that its console's fade or pause had overtaken fired again and undid it, in 9 of 9 runs.
+- Without any fault, two consoles that sampled one fade at their own times [fired 10 GOs 20 times](fade-streams-repeat-grouped-gos.md).
+- A retried GO that its console's fade or pause had overtaken [fired again and undid it](retried-go-undoes-fade.md), in 9 of 9 runs.
 
 In both, the voters receive the same three requests as in this bug.

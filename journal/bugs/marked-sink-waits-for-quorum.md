@@ -1,4 +1,4 @@
-# A sink with a valid marker stayed dark without a quorum
+# A sink with a valid marker stayed dark without a quorum (partly open)
 
 Fixed if most players run, or one voter and [half of them](isolated-sink-starts-era.md). A regression from [the check for stale markers](stale-sink-marker.md), found by an
 independent model tester of the core.
@@ -18,8 +18,8 @@ is over 100 ms before a tick that some node knows to have been presented.
 **Failed attempt.** The first version needed no voter if the status change time of `cluster.toml` was the one in the marker. A model tester
 ran one night on a second host with the sink's address, which changes no file, and the sink rewound the clock on its return.
 
-**Regression.** At first one player sufficed. A model tester restarted the sink and one player while they were cut off from a running show, which
-the sink then muted and rewound. A player on the sink's former host also confirmed its stale marker.
+**Regression.** At first [one player sufficed](one-player-confirms-restart.md). A model tester restarted the sink and one player while they were cut off from a running show, which
+the sink then muted and rewound. A player on the sink's former host also [confirmed its stale marker](one-player-confirms-stale-marker.md).
 
 **What cannot be decided.** Take two histories in which every process has restarted. In one, the sink's marker is current. In the other, a sink
 has since run on another host, and each node that now answers has either missed that run or is a player that has rebooted. Every such node

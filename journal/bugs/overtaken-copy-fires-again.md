@@ -8,8 +8,8 @@
 
 **Fix.** A copy with its own request id stays a duplicate if its console has since only fired the next cues of the list, in order. Nothing fires twice.
 
-**Failed attempt.** The first version counted any later cue. An independent model tester showed that it left the wrong cue after a lost GO from which
-the consoles jumped back, or a lost Start of a utility cue: 9 of 80 sequences in random order ended wrongly, against 5 before.
+**Failed attempt.** The first version counted any later cue. It [left the wrong cue](backward-go-counts-as-overtaken.md) after a lost GO from which
+the consoles jumped back, or a lost Start of a utility cue.
 
 **Rejected by analysis.** Firing the main console's 18 again repairs the final state, but both cues still run twice. It also
 breaks the mirror case, in which the main console's retry is the late one.

@@ -1,4 +1,4 @@
-# A player stays blank while no reachable node has its entries
+# A player stays blank while no reachable node has its entries (open)
 
 Open, with no fix in this design. Found by the simulator (seed 7350107).
 

@@ -11,4 +11,5 @@ chain: those with the same number, and the same offset or trigger. A first versi
 tester showed that it both dropped and repeated cues. An update without steps was rejected, because the leader cannot tell when to end that sequence.
 
 **Test.** `LoadThatRemovesAListKeepsItsRunningChainButNoLaterTrigger` in `tests/unit/sim/chase_interruption_test.cpp`,
-seen to fail without the fix; `StopEndsTheChainOfARemovedList` and the `LoadThatRenamesAList` tests guard it.
+seen to fail without the fix; `StopEndsTheChainOfARemovedList`, `LoadThatRenamesAListRunsItsChainOnce` and
+`LoadThatRenamesAListAndEditsAWaitRunsTheFollowOnce` guard it.

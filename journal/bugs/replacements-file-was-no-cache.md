@@ -11,7 +11,7 @@ an election, which needs the sink, which waited for the announcement.
 directory merges the assignments that its data directories prove. A damaged file counts as empty, with a warning.
 Announcing uncommitted assignments was rejected: a spare could then start for an entry that is truncated.
 
-**Cost.** One directory listing per voter, sink and spare in each command.
+**Cost.** One directory listing per voter, sink and spare, now [only in the commands that need it](commands-list-data-directories.md).
 
 **Test.** `Replacements.DataDirectoriesReplaceAMissingOrDamagedFile`. `test_old_sink_returns_after_an_election`
 had relied on the bug to read the old sink's frames; it now links only that sink's directory.

@@ -1,4 +1,4 @@
-# A Stop just before a load also applies to the load's new lists
+# A Stop just before a load also applied to the load's new lists
 
 **Found.** By the simulator, in seeds 20064886 and 20095676: "resumes without a pause or Stop".
 

@@ -1,4 +1,4 @@
-# A request waits for a retry that has already been answered
+# A request waited for a retry that had already been answered
 
 Found by the simulator (seeds 20045026 and 20090163).
 

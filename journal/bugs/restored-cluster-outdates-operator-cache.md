@@ -8,8 +8,7 @@ other commands named the wrong host.
 
 **Fix.** A command discards an operator directory's cache if most voters answer and no host knows one of its assignments. A node's
 own file stays, because it is part of that node's backup. At first only `replace`, `restart`, `collect` and `preflight` did so, and
-another model tester found `nodes` outdated. Now `nodes` does too, and every HTTP command once a node fails to answer on a spare.
-Asking the voters' hosts after the failure of any node delayed each cue by about 45 ms while one of them was off, as a model tester found.
+[`nodes` stayed outdated](nodes-names-lost-spare.md). Now `nodes` does too, and every HTTP command once a node fails to answer on a spare.
 
 **Cost.** In an operator's directory with a cached replacement, `nodes` waits about 0.5 s for a dead host. If only unreachable hosts
 know a new assignment, it is forgotten until one answers.

@@ -1,4 +1,4 @@
-# A retry runs again after a start and a restart of every voter
+# A retry ran again after a start and a restart of every voter
 
 Fixed. Found by the simulator (`request_ran_twice`): seeds 20011350, 20032333, 20043611, 20047274, 20048576, 20051084,
 20059554, 20067799, 20074909, 20078424, 20079582, 20085826, 20094381 and 20096381.

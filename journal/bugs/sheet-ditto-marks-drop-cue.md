@@ -12,7 +12,7 @@ tab-separated and the cell has the tabs of a whole row.
 would refuse ordinary notes with commas. So in a sheet with commas, a quotation that opens in
 one row and closes in another remains one cell, as CSV defines it.
 
-**Second find.** Another independent model tester showed that the fix missed a sheet with spaces around its separators. They are now ignored.
+**First version.** It [missed a sheet with spaces around its separators](spaced-ditto-marks-drop-cue.md).
 
 **Cost.** A real cell of those two forms must be edited.
 

@@ -13,8 +13,7 @@ unverified too. Storing the tick at once was rejected, because it adds a sync on
 
 **Cost.** One deferred datagram per voter, and one more, for each tick with a cue.
 
-**Regression.** The first version was silent about those cues, so it hid a real miss, as a model tester of the core showed. No node can judge
-them: with the sink's disk lost, a power loss just before the frame and one just after it leave the same state.
+**Regression.** The first version was silent about those cues, so it [hid a real miss](miss-after-power-loss-unreported.md).
 
 **Limit.** A successor cannot know of a tick whose every report was lost with the nodes that had it.
 

@@ -1,4 +1,4 @@
-# A restart of the sink lost the last cues after every voter had lost its disk
+# A restart of the sink lost the last cues after every voter had lost its disk (partly open)
 
 Fixed while the sink's disk works. **Found by** an independent model reviewer who listed the exceptions to the promises.
 

@@ -1,4 +1,4 @@
-# A restarting sink waited for a read that hung
+# A restarting sink waited for a read that hung (partly open)
 
 Fixed for the cue log. Found by an independent model tester of the core.
 
@@ -10,9 +10,9 @@ Fixed for the cue log. Found by an independent model tester of the core.
 entry, it renames the old segments to `NUMBER.orphaned` and stores the log again, so a disk that was merely busy does not cost that copy.
 Until then it leaves them unchanged. If it is not presenting 2 s after its start and the read has ended, it starts again and waits for its disk.
 
-**Regression.** At first a sink that presented from a player's projection never returned to its log, so voters with erased disks could not copy it. A model
-tester found that. Such a sink now starts again too, but only when most voters have asked for the entries for 500 ms, because that interrupts the picture.
-A version that did so at the first fetch of any voter blacked every surface for 2.8 s, although other voters had the log.
+**Regression.** At first a sink that presented from a player's projection [never returned to its log](slow-read-hides-sink-log.md), so voters with erased disks could not copy it.
+Such a sink now starts again too, but only when most voters have asked for the entries for 500 ms, because that interrupts the picture.
+A version that did so at the first fetch of any voter [blacked every surface for 2.8 s](lagging-voter-restarts-sink.md), although other voters had the log.
 
 **Rejected.** Loading in the background while the sink fetches the log. Two threads would then build logs in one spill file, and the stored
 hard state would have to be merged into a running sink.

@@ -1,4 +1,4 @@
-# A sink that cannot send blanks every surface
+# A sink that cannot send blanks every surface (partly open)
 
 Partly fixed. It was a documented limit.
 

@@ -1,4 +1,4 @@
-# A sink waits 1 s for a clock source that has ended
+# A sink waited 1 s for a clock source that had ended
 
 Found by the simulator (seed 20005048).
 

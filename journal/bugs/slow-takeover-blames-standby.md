@@ -18,4 +18,5 @@ Logging the copy that a standby sends on request would excuse one that ignores t
 **Cost.** One field in each record's datagram, and a flag in version 3 of the frame log, on blank ticks only. Recordings of 0.1.0 lack
 it, and are judged as before. If over 48 players lack a record, the sink asks only 48, so a slow takeover may pass as a dark interval.
 
-**Tests.** `TickChecks.DoesNotBlameAStandbyThatCouldNotReceive`, the two `TickChecks.BlamesAStandby...`, and `StandbyReception`.
+**Tests.** `TickChecks.DoesNotBlameAStandbyThatCouldNotReceive`, `BlamesAStandbyIfTheSinkWasSilentOnlyWithoutARequest`,
+`BlamesAStandbyForThreeBlankTicksAfterItCouldReceiveAgain` and `StandbyReception`.

@@ -8,9 +8,8 @@ passed; the second had 105 blank ticks, all muted and before the performance.
 **Fix.** When a sink starts muted, each surface has a new start-up, until its first frame or the end of that mute. The blank ticks
 before that restart are a shutdown, by the rule for the end of a recording, if the performance had been ended.
 
-**Regression.** Another model tester found that `--strict` then passed a stage that went dark in mid-show, if the performance was ended
-and the rig rebooted. There is now no shutdown if any surface's blank ticks began before the end. A blank of under 2 s after the end also
-passes before a restart of only a muted sink, which the recording cannot tell from the rig's.
+**Regression.** `--strict` then [passed a stage that went dark in mid-show](strict-passes-dark-performance.md). There is now no shutdown if any
+surface's blank ticks began before the end.
 
 **Cost.** Without a `performance end`, blank ticks of a shutdown still count as defects on later nights, because a crash in mid-show
 looks the same.

@@ -14,7 +14,7 @@ if any node knows of a later tick or era. If no node has kept running, it first
 **Failed attempt.** Waiting for an election quorum, with each voter's output registers, broke the 250 ms limit in `WarmUpTest`.
 The clock replies of a plain majority suffice.
 
-**Cost.** After a restart of the whole rig without a reboot, the stage is dark until a voter or most players run. Voters whose
+**Cost.** After a restart of the whole rig without a reboot, the stage is dark until most voters, one voter and half of the players, or most players run. Voters whose
 own markers are stale count as having lost records, so the clock then skips 5 minutes.
 
 **Tests.** The `StaleStateTest` cases about markers and old hosts. Voters that return to old hosts, with old disks and markers, are

@@ -8,8 +8,8 @@ voter had `go_refused`.
 **Cause.** The lost GO was dated 2 s back to make it time out, so the earlier one counted as later and cleared the
 alarm.
 
-**Fix.** Only a GO after the latest possible arrival clears it. A console group's copy still does, from any time in the
-stall.
+**Fix.** Only a GO after the latest possible arrival clears it. So does the GO that it copies in its console group; at first
+[any GO counted as that](unrelated-go-clears-grouped-alarm.md).
 
 **Cost.** A GO during the stall that really was later leaves the alarm until the next one.
 

@@ -1,4 +1,4 @@
-# A voter that had stalled and could not receive did not mute for a panic
+# A voter that had stalled and could not receive did not mute for a panic (partly open)
 
 **Found by.** The model that fixed [the other dropped mutes](late-mute-dropped.md).
 

@@ -8,7 +8,7 @@ Fixed. **Found by** an independent model tester of the core.
 
 **Fix.** The sink raises `sink_feed_stalled`, which names the MTU. The voters still report it as unreachable.
 
-**Regression.** At first the alarm stayed raised after the leader had failed; a model tester found that. It now needs a reachable leader.
+**Regression.** At first the alarm [stayed raised after the leader had failed](feed-alarm-outlasts-leader.md).
 
 **Cost.** One more alarm code.
 

@@ -1,4 +1,4 @@
-# A standby misses a tick while it waits for a lost fetch
+# A standby missed a tick while it waited for a lost fetch
 
 Found by the simulator (seed 20068771).
 

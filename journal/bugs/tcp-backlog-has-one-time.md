@@ -1,4 +1,4 @@
-# Later input renewed a TCP command in a short stall
+# Later input renewed a TCP command in a short stall (partly open)
 
 **Found by.** The model that [sorted stalled backlogs](stalled-connections-reordered.md).
 
@@ -20,8 +20,8 @@ The first version also moved a GO before [a datagram](stalled-go-passes-datagram
 [a panic](earlier-go-supersedes-stalled-panic.md).
 
 **Open.** An older TCP fader value can still replace a level that was set later in the stall. Dating a value with input
-behind it at the start of the stall was undone: an independent model tester showed that an accepted, newer value then
-lost to an earlier `level` cue, and left its layer black. The time of such a value cannot be known. The expected failure
+behind it at the start of the stall was undone, because [an accepted, newer value then
+lost to an earlier `level` cue](stalled-tcp-fader-value-lost.md). The time of such a value cannot be known. The expected failure
 is `KnownBugBacklogTest.LaterInputDoesNotRenewAFaderValue`.
 
 **Tests.** `BacklogOrderTest.*`, `test_later_input_does_not_renew_a_command_in_a_short_stall`

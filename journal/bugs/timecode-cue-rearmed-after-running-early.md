@@ -7,8 +7,8 @@ clock, and seed 578 once activations replaced steps.
 so could seem to belong to the next era. An update for a load began at the present offset, and armed the
 omitted cues.
 
-**Fix.** A start is dated no later than its own frame, and an update begins no earlier than the reached
-offset. The first stricter checker also failed seed 17, where two skips added up to over 3 s during a later
+**Fix.** A start is dated no later than its own frame, and an update begins
+[after the last step that ran](load-within-clock-skip-loses-cue.md). The first stricter checker also failed seed 17, where two skips added up to over 3 s during a later
 sequence. That is the [open bug](timecode-cue-repeats-after-long-clock-skip.md), so its exemption covers later
 sequences too.
 

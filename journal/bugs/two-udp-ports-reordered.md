@@ -7,7 +7,7 @@
 **Cause.** The [sort of a backlog](stalled-connections-reordered.md) keeps the order of each stream, and all datagram sockets counted as one.
 
 **Fix.** Datagrams are sorted by their own times, which already ascend for each socket. A second model tester showed that this, and
-[the fix for faders](stalled-fader-inputs-reordered.md), needed a detected stall of 80 ms. Now every batch that has only datagrams is put in order.
+[the fix for faders](stalled-fader-inputs-reordered.md), [needed a detected stall of 80 ms](undetected-stall-reorders-datagrams.md). Now every batch that has only datagrams is put in order.
 
 **Limit.** In a stall of under 80 ms, a batch that also has TCP or MIDI input [still runs in the order of reading](short-stall-reorders-mixed-inputs.md).
 

@@ -10,7 +10,6 @@ never acted.
 **Fix.** The voter keeps the mute's arrival, and writes it once it has the show time. A later restore through it ends
 that.
 
-**Cost.** The mute is only in memory. A restore or drain without a version still lapses: in a later era of the clock, an
-old restore would end the mute of a restart.
+**Cost.** The mute is only in memory. A restore or drain without a version needed [a later fix](clockless-voter-drops-restore.md).
 
 **Test.** `CutOffVoterTest.UnconfirmedMuteOfAVoterWithoutTheShowTimeActsLater`

@@ -9,7 +9,6 @@
 active. Refusing the manifest everywhere was rejected: a cluster in which such a version is active would go dark after
 the upgrade.
 
-**Regression.** The first version did not remember such a version, so each invalid request parsed it again. Another model
-tester measured delays of 30 to 76 ms for the next cue. Now it is read once.
+**Regression.** The first version did not remember such a version, so [each invalid request parsed it again](other-rate-manifests-delay-cues.md).
 
 **Test.** `test_version_for_another_frame_rate_is_not_activated`.

@@ -9,7 +9,7 @@ Fixed. Found by an independent model tester of the core, after [a partial fix](s
 **Fix.** That bound matters to players. A voter that has had only slower samples for 1 s now accepts one with an error of up to 80 ms, and improves
 it later. A handover alone would not have helped a rig with one voter; [a slow leader](leader-with-slow-link.md) needs one too.
 
-**Regression.** The first version also dated timecode with that clock, and a model tester saw every cue run 3 frames early. Until its first
+**Regression.** The first version also [dated timecode with that clock](inaccurate-clock-dates-timecode.md). Until its first
 accurate sample, such a voter now forwards no timecode, as before.
 
 **Cost.** Its `received_frame` has the clock's error, which the status shows as `clock_error_ns`.

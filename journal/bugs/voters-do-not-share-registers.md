@@ -10,8 +10,9 @@ replaced, its successor started from the other two voters, and the outputs came 
 for over 300 ms while no sink ran its clock.
 
 **Fix.** A voter that has had no status from the sink for 150 ms sends its registers to the other voters every 50 ms.
+So does one [whose registers the sink lacks](mute-waits-for-one-way-link.md).
 
 **Cost.** Those messages. An unconfirmed mute or restore of a voter that reaches only other voters now acts through
-them. A mute needs no quorum, so one that has reached no other voter is still lost with the sink and its own voter.
+them. A mute needs no quorum, so one that has reached no other voter is [still lost](mute-lost-with-its-two-copies.md) with the sink and its own voter.
 
 **Test.** `RegisterCopyTest.VotersPassOnAMuteWhileTheSinkIsDown`
