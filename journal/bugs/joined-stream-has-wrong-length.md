@@ -5,6 +5,10 @@ Fixed before its release. **Found by** an independent model tester of the operat
 
 **Cause.** The span from the lowest timestamp to the highest replaced the correct count of packets, although such timestamps may be discontinuous.
 
-**Fix.** That span no longer gives the length of an MPEG or Ogg stream. [The page of that measurement](staged-clip-has-wrong-length.md) has the present rule and its cost.
+**Fix.** In an MPEG or Ogg stream, a jump of the timestamps starts another part, and the parts add up.
+
+**Failed attempt.** Keeping the count of packets for those formats [omitted still passages](joined-stream-omits-still-passages.md).
+
+**Cost.** A gap of over 10 s without a packet counts as a join.
 
 **Test.** `TimingProbe.CountsThePacketsOfAJoinedTransportStream`.

@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester of the last repairs. Ogg clips of 600 frames got 51 and 250, and a variable-rate transport stream 360.
 
-**Cause.** The [repair for joined files](staged-clip-has-wrong-length.md) returned these formats to their packet count, and a held picture has no packets.
+**Cause.** The [repair for joined files](joined-stream-has-wrong-length.md) returned these formats to their packet count, and a held picture has no packets.
 
 **Fix.** Their timestamps give the length too. A decoding time that goes back, or forward by over 10 s, starts another part, and the parts add up.
 

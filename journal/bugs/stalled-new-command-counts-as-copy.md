@@ -8,6 +8,7 @@ a duplicate, and the stage played on with no alarm. A GO or an action was lost i
 
 **Fix.** A TCP command is matched that way only if input follows it. None of 9 runs then failed.
 
-**Cost.** One field in a message between voters. A new command by MIDI, or with input behind it, can still be refused.
+**Cost.** One field in a message between voters. A new command by MIDI, or with input behind it, can still be refused. A copy whose connection
+closes in the stall [fires again](closed-stream-copy-fires-again.md).
 
 **Test.** The third case of `GroupedRetryTest.CopyFromAStalledStreamCountsFromTheStartOfTheStall`.

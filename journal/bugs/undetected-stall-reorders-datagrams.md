@@ -9,7 +9,7 @@
 
 **Fix.** It also sorts any batch that has only datagrams, whose times are exact. None of 12 runs then failed.
 
-**Limit.** A batch that also has TCP or MIDI input is not sorted.
+**Limit.** A batch that also has TCP or MIDI input [is not sorted](short-stall-reorders-mixed-inputs.md). Nor is the input beyond the first 32 datagrams of a port.
 
 **Cost.** A check of the order of each such batch. Its time was not measured.
 
