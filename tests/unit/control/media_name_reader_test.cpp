@@ -40,7 +40,9 @@ TEST(MediaNameReader, IsDestroyedWhileAReadHangs) {
          end = std::make_shared<std::promise<void>>(std::move(read_end))] {
           if (++*read_count > 1) {
             std::ignore = recovery.wait_for(20s);
-            end->set_value_at_thread_exit();
+            // ThreadSanitizer cannot see the synchronization of set_value_at_thread_exit.
+            thread_local const std::shared_ptr<void> exit_notifier(
+                nullptr, [end](void* /*pointer*/) { end->set_value(); });
           }
           return std::vector<StagedMedia>();
         },

@@ -240,8 +240,8 @@ TEST_F(ConsoleOrderTest, RandomGosWithALostOneEndAsWithoutTheLoss) {
     auto list = make_list(kCueCount);
     std::vector<std::int64_t> expected(3, kEmpty);
     for (std::size_t index = 0; index < kCueCount; ++index) {
-      auto& play = list.cues[index].actions[0];
-      play.layer = random.draw_index(expected.size());
+      list.cues[index].actions[0].layer = random.draw_index(expected.size());
+      const auto play = list.cues[index].actions[0];
       list.cues[index].actions.push_back({.type = ActionType::kFade,
                                           .surfaces = play.surfaces,
                                           .layer = play.layer,
