@@ -90,8 +90,10 @@ SourceTiming correct_frame_count(const std::filesystem::path& path, SourceTiming
   };
   if (!duration_s || !differs(*duration_s * fps)) return timing;
   const auto measured = measure_frame_count(path, fps, may_be_joined);
+  // These formats have no edit list, so every packet is shown even if a join is not found.
+  const double min_count = may_be_joined ? static_cast<double>(timing.frame_count) : 1;
   if (measured && differs(*measured))
-    timing.frame_count = std::llround(std::clamp<double>(*measured, 1, kMaxFrameCount));
+    timing.frame_count = std::llround(std::clamp<double>(*measured, min_count, kMaxFrameCount));
   return timing;
 }
 

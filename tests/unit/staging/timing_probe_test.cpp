@@ -62,6 +62,15 @@ TEST_F(TimingProbe, TakesNoReorderedFrameForAJoin) {
             125);
 }
 
+TEST_F(TimingProbe, CountsJoinedPartsOfOneFrame) {
+  probe_output(input_ + "-c:v mpeg2video -frames:v 1", "part.ts");
+  std::string joined;
+  for (int count = 0; count < 20; ++count)
+    joined += read_file(directory_.get_path() / "part.ts").value();
+  write_file(directory_.get_path() / "joined.ts", joined);
+  EXPECT_EQ(probe_timing(directory_.get_path() / "joined.ts").value().frame_count, 20);
+}
+
 TEST_F(TimingProbe, IgnoresALongerAudioStream) {
   EXPECT_EQ(probe_output(input_ + "-f lavfi -i sine=d=8 -c:v mpeg4 -c:a flac", "audio.mkv"),
             (SourceTiming{125, {25, 1}}));
@@ -76,6 +85,19 @@ TEST_F(KnownBugTimingProbe, RefusesATruncatedFile) {
   constexpr auto kJournalPath = "journal/bugs/truncated-clip-is-staged.md";
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(probe_timing(path).has_value()) << kJournalPath,
                           kJournalPath);
+}
+
+using KnownBugLongHoldTest = TimingProbe;
+
+TEST_F(KnownBugLongHoldTest, KeepsHoldsOfFifteenSecondsInATransportStream) {
+  const std::string arguments =
+      "-f lavfi -i testsrc=d=46:s=64x48:r=25 -vf "
+      "\"select='lt(n,25)+eq(n,400)+eq(n,775)+gt(n,1147)'\" "
+      "-fps_mode vfr -c:v mpeg2video";
+  const auto frame_count = probe_output(arguments, "slides.ts").frame_count;
+  ASSERT_GE(frame_count, 29);
+  constexpr auto kJournalFile = "journal/bugs/long-hold-shortens-mpeg-stream.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frame_count, 1150) << kJournalFile, kJournalFile);
 }
 
 }  // namespace
