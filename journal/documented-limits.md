@@ -25,10 +25,10 @@ model's reading of the code, tests and journal; nothing was run or measured for 
 | The limit of 2 blank ticks assumes a connected standby. | Without a standby that reaches the sink there is no takeover. |
 | Two players can render different content. | The promises cover frame and cue sequence; different media is an installation error and raises `content_differs`. |
 | A minority plays only released cues, on the surfaces that reach the sink. | Every acknowledged cue is released, and a display cannot show a record that does not reach it. Playing a merely committed cue [could split the surfaces](release-or-commit.md). |
-| A rebooted sink waits for a majority, and a cold start for one voter more. | The promise is that a minority keeps playing, not that it starts. A sink with its marker [needs one voter](bugs/marked-sink-waits-for-quorum.md) after every process has restarted, which is a known issue. |
+| A rebooted sink waits for a majority, and a cold start for one voter more. | The promise is that a minority keeps playing, not that it starts. A sink with its marker [needs one voter and half of the players, or most players,](bugs/marked-sink-waits-for-quorum.md) after every process has restarted, which is a known issue. |
 | A passed timecode cue runs late, and a jump fires no earlier cues. | The late frame is logged and exported, and the skipped cues were never accepted. |
 | MSC and, by default, OSC report no deferral to the sender. | The frame is reported in the log and the decision events; MSC has no replies. |
-| A grouped GO is lost if its original is refused, or if it is paired wrongly. | It is refused, never acknowledged, and [raises an alarm](silent-losses.md). The faults of [retries](bugs/grouped-go-retry.md) and [a lost Stop](bugs/backup-stop-undoes-go.md) are known issues of their own. |
+| A grouped GO is lost if its original is refused, or if it is paired wrongly. | It is refused, never acknowledged, and [raises an alarm](silent-losses.md). The faults of [retries](bugs/grouped-go-retry.md) and [a lost fade](bugs/lost-fade-overwrites-go.md) are known issues of their own. |
 | Some requests are logged out of arrival order, and an array's cues may get different frames. | The promise is one agreed order, and each cue has its own reported frame. |
 | A live show has no client history, and the frame log can lose ticks. | This limits the evidence, which `verify` then calls absent or incomplete. |
 | A holder of the key is trusted, and traffic is not encrypted. | The promises concern failures, not attackers. |

@@ -14,4 +14,5 @@ or Stop in 9 of 9 runs.
 **Why no rule is exact.** A client that closes after each message leaves the same bytes and the same timestamp with a new GO late in the stall. Counting
 a close as later input would refuse that GO, and would also make the order of all its commands uncertain. That was not built.
 
-**Test.** `KnownBugGroupedRetryTest.CopyFromAStreamThatClosedInTheStallIsADuplicate` gives the voter the arrival that such a stream has.
+**Test.** `KnownBugGroupedRetryTest.CopyFromAStreamThatClosedInTheStallIsADuplicate` gives the voter the arrival that such a stream has. It has no socket, so a fix
+in the listeners would need a test on real processes.

@@ -9,7 +9,9 @@
 **Failed attempt.** The first version looked for a step back of over 1 s in the presentation times. Reordered frames around a still passage made such steps,
 and the tester's variable-rate stream got 850 frames.
 
-**Limit.** A gap of over 10 s without a packet counts as a join, and a hold after the last packet is unknown: the two Ogg clips now get 579 and 581 frames.
+The second version dropped the packet count as a minimum. Another model tester joined 100 parts of one frame, whose equal times pass for one part, and got 3 frames.
+
+**Limit.** [Some holds are still lost](long-hold-shortens-mpeg-stream.md), and a hold after the last packet is unknown: the two Ogg clips now get 579 and 581 frames.
 `assets.csv` overrides the length.
 
-**Tests.** `TimingProbe.KeepsAStillPassageOfAJoinedTransportStream` and `TakesNoReorderedFrameForAJoin`, each seen to fail.
+**Tests.** `TimingProbe.KeepsAStillPassageOfAJoinedTransportStream`, `TakesNoReorderedFrameForAJoin` and `CountsJoinedPartsOfOneFrame`, each seen to fail.

@@ -6,6 +6,9 @@ on an older value, all in stalls of 30 or 60 ms with HTTP or OSC TCP among the i
 **Cause.** A voter detects only stalls of over 80 ms, and only then marks the TCP messages whose time later input has renewed. Sorting without those marks
 would move the first command of a connection behind later ones.
 
-**Test.** `KnownBugBacklogTest.OlderStreamValueDoesNotReplaceADatagramInAShortStall`.
+Another model tester showed the same cause with UDP alone, in 8 of 8 runs: outside a detected stall a port is read for only 32 datagrams at a time. A GO behind
+40 fader values then ran after a later Stop on another port. Reading on would let a flood on one port delay the others.
+
+**Test.** `KnownBugBacklogTest.OlderStreamValueDoesNotReplaceADatagramInAShortStall` has the TCP case.
 
 Marking every TCP message that has input behind it would permit the sort. No fix was tried.

@@ -24,6 +24,8 @@ behind it at the start of the stall was undone, because [an accepted, newer valu
 lost to an earlier `level` cue](stalled-tcp-fader-value-lost.md). The time of such a value cannot be known. The expected failure
 is `KnownBugBacklogTest.LaterInputDoesNotRenewAFaderValue`.
 
+In a longer stall, a mute with input behind it [wins over a restore](../output-registers.md) that may have followed it, and raises an alarm.
+
 **Tests.** `BacklogOrderTest.*`, `test_later_input_does_not_renew_a_command_in_a_short_stall`
 
 **Why no fix exists.** A value arrives by TCP, a `level` cue on another connection, and more input behind the value. The value's socket may have become
