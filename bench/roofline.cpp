@@ -1,5 +1,5 @@
 // Measures the roofline of the cue path: the latency of its messages and syncs on this host, with
-// no protocol logic and no decode load. docs/comparison.md defines the terms.
+// no protocol logic and no decode load. docs/results/comparison.md defines the terms.
 
 #include <arpa/inet.h>
 #include <fcntl.h>

@@ -31,7 +31,7 @@ function(cuelock_add_component name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   add_library(cuelock_${name} STATIC ${sources})
-  target_include_directories(cuelock_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(cuelock_${name} PUBLIC ${CMAKE_CURRENT_SOURCE_DIR}/..)
   target_link_libraries(cuelock_${name} PUBLIC ${argument_DEPENDS})
 
   file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cpp)

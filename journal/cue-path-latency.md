@@ -1,6 +1,6 @@
 # Taking the cue path towards its roofline
 
-The [roofline](../docs/comparison.md#roofline) on 8 AMD EPYC cores is 2.9 ms. A single cue took 7.6 ms and
+The [roofline](../docs/results/comparison.md#roofline) on 8 AMD EPYC cores is 2.9 ms. A single cue took 7.6 ms and
 an array of 200 took 15.9. Sampling profilers doubled the latency in this virtual machine, so I traced
 every message and every step of the event loop instead.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Each process resolved every name once, in turn, before it started. On two machines in namespaces
-(`tests/system/test_host_names.py`), one unknown name stopped all nodes, and with Debian's
+(`tests/system/deployment/test_host_names.py`), one unknown name stopped all nodes, and with Debian's
 `127.0.1.1 NAME` in `/etc/hosts` the two machines never exchanged a message.
 
 ## Late names

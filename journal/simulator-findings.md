@@ -97,8 +97,8 @@ opened. With `O_DIRECT` this needs a volatile disk cache, so only the simulated 
 
 ## With cue lists, timecode and the projected feed
 
-The reference timeline was written from `docs/playback.md` without reading `src/timeline`, and the
-list model from `docs/cue-lists.md`. Each defect below has a scenario in `tests/unit/sim/`.
+The reference timeline was written from `docs/reference/playback.md` without reading `src/timeline`, and the
+list model from `docs/operating/cue-lists.md`. Each defect below has a scenario in `tests/unit/sim/`.
 
 | Seed | Symptom | Cause and fix |
 | --- | --- | --- |

@@ -24,5 +24,5 @@ a late arrival only widens a clock sample's bound, while an early one makes the 
 Ticks are therefore no longer equidistant in `presented_at_ns`. The development host's clocks differed
 by 3 ppm, which would reach the system tests' limit of 1 ms in six minutes, so they now sample that offset.
 
-`tests/system/test_time_service.py` emulates the service with a preloaded library, because a test
+`tests/system/deployment/test_time_service.py` emulates the service with a preloaded library, because a test
 must not change the host's clock.

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <thread>
 
-#include "sim/random_show.h"
+#include "sim/workload/random_show.h"
 
 namespace cuelock::sim {
 namespace {

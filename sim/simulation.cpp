@@ -2,12 +2,12 @@
 
 #include <set>
 
-#include "sim/duplicate_checks.h"
-#include "sim/history_checker.h"
-#include "sim/queued_go_check.h"
-#include "sim/request_order_check.h"
-#include "sim/resolution_checker.h"
-#include "sim/settled_frame_check.h"
+#include "sim/checkers/duplicate_checks.h"
+#include "sim/checkers/history_checker.h"
+#include "sim/checkers/queued_go_check.h"
+#include "sim/checkers/request_order_check.h"
+#include "sim/checkers/resolution_checker.h"
+#include "sim/checkers/settled_frame_check.h"
 #include "verify/checks/log_checks.h"
 
 namespace cuelock::sim {

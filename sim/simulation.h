@@ -3,17 +3,17 @@
 #include <map>
 #include <string>
 
-#include "sim/cluster.h"
-#include "sim/consensus_checker.h"
-#include "sim/durability_checker.h"
-#include "sim/fader_checker.h"
-#include "sim/hold_checker.h"
-#include "sim/mute_checker.h"
-#include "sim/press_checker.h"
-#include "sim/takeover_checker.h"
-#include "sim/timecode_checker.h"
-#include "sim/timing_checker.h"
-#include "sim/triggers.h"
+#include "sim/checkers/consensus_checker.h"
+#include "sim/checkers/durability_checker.h"
+#include "sim/checkers/fader_checker.h"
+#include "sim/checkers/hold_checker.h"
+#include "sim/checkers/mute_checker.h"
+#include "sim/checkers/press_checker.h"
+#include "sim/checkers/takeover_checker.h"
+#include "sim/checkers/timecode_checker.h"
+#include "sim/checkers/timing_checker.h"
+#include "sim/environment/cluster.h"
+#include "sim/workload/triggers.h"
 
 namespace cuelock::sim {
 

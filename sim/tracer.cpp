@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "sim/history_checker.h"
+#include "sim/checkers/history_checker.h"
 #include "verify/reference/reference_timeline.h"
 
 namespace cuelock::sim {
@@ -24,8 +24,8 @@ std::string format_surfaces(const SurfaceSet& surfaces) {
   return "[" + text + "]";
 }
 
-std::string_view get_standing_name(Standing standing) {
-  return std::array{"empty", "unverified", "admitted"}.at(static_cast<std::size_t>(standing));
+std::string_view get_recovery_state_name(RecoveryState recovery_state) {
+  return std::array{"empty", "unverified", "admitted"}.at(static_cast<std::size_t>(recovery_state));
 }
 
 std::string_view get_status_name(const Reply& reply) {
@@ -40,7 +40,7 @@ std::string format_message(const VoteRequest& request) {
 
 std::string format_message(const VoteReply& reply) {
   return fmt::format("VoteReply term={} pre_vote={} granted={} {}", format_term(reply.term),
-                     reply.pre_vote, reply.granted, get_standing_name(reply.standing));
+                     reply.pre_vote, reply.granted, get_recovery_state_name(reply.recovery_state));
 }
 
 std::string format_message(const AppendRequest& request) {
@@ -55,7 +55,7 @@ std::string format_message(const AppendReply& reply) {
   return fmt::format("AppendReply term={} received={} durable={} resend_after={} {}",
                      format_term(reply.term), reply.received_index.value, reply.durable_index.value,
                      reply.resend_after.value_or(LogIndex(-1)).value,
-                     get_standing_name(reply.standing));
+                     get_recovery_state_name(reply.recovery_state));
 }
 
 std::string format_message(const Handover& handover) {
@@ -172,8 +172,8 @@ std::string format_message(const PlayerReport& report) {
                      format_position(report.release), report.rendered_frame.value);
 }
 
-std::string format_message(const Tally& tally) {
-  return fmt::format("Tally epoch={}", tally.fence.epoch.value);
+std::string format_message(const FenceUpdate& fence_update) {
+  return fmt::format("FenceUpdate epoch={}", fence_update.fence.epoch.value);
 }
 
 std::string format_message(const RecordRequest& request) {
@@ -319,9 +319,9 @@ void Tracer::observe_tick(const ClosedTick& tick) {
   constexpr std::array kVerdictNames{"presented", "standby",  "mismatch",
                                      "late",      "no_lease", "stale_epoch"};
   auto text = fmt::format("tick {} release={}", tick.tick.value, tick.release_index.value);
-  for (const auto& judged : tick.records) {
-    text += fmt::format(" {}:{}", get_name(judged.player),
-                        kVerdictNames.at(static_cast<std::size_t>(judged.verdict)));
+  for (const auto& classified : tick.records) {
+    text += fmt::format(" {}:{}", get_name(classified.player),
+                        kVerdictNames.at(static_cast<std::size_t>(classified.verdict)));
   }
   write_line(text);
 }

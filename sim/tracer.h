@@ -2,7 +2,7 @@
 
 #include <ostream>
 
-#include "sim/cluster.h"
+#include "sim/environment/cluster.h"
 
 namespace cuelock::sim {
 

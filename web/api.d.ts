@@ -1,4 +1,4 @@
-// The parts of docs/http.md, docs/monitoring.md and docs/websocket.md that the console uses.
+// The parts of docs/reference/http.md, docs/operating/monitoring.md and docs/reference/websocket.md that the console uses.
 
 interface NodeAddress {
   name: string;

@@ -1,6 +1,6 @@
 // Command etcd_benchmark measures cue delivery from a 5-member etcd cluster to 96 watcher
 // processes. It runs one scenario in one configuration and prints its figures as a JSON object.
-// scripts/compare runs it; docs/comparison.md describes the method.
+// scripts/compare runs it; docs/results/comparison.md describes the method.
 package main
 
 import (

@@ -11,4 +11,4 @@ so does such an activation while the leader's snapshot is over 8,192 entries beh
 opacity 0 does not count, even if a fade-in is scheduled. The time was not measured.
 
 **Test.** `test_activation_does_not_empty_a_playing_layer`, which was an expected failure, and
-`tests/unit/sim/playing_layer_test.cpp`.
+`tests/unit/sim/cue_path/playing_layer_test.cpp`.

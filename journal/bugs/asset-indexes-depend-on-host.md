@@ -27,5 +27,5 @@ the size of snapshots; playback now drops them from its state.
 activation that 0.1.0 logged has no hashes, and the leader has no manifests from which to restore them. Until each is
 repeated, only the receiving voter protects the active version, and nothing protects the show's assets that it lacks.
 
-**Tests.** `AssetIndexTest`, `MissingManifestTest`, `tests/system/test_asset_indexes.py` and `StageMediaTest`; for the cause that remains,
+**Tests.** `AssetIndexTest`, `MissingManifestTest`, `tests/system/deployment/test_asset_indexes.py` and `StageMediaTest`; for the cause that remains,
 `KnownBugStaging.AssetIdDoesNotDependOnTheVersionsOnThisHost`.

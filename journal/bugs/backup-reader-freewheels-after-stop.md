@@ -9,5 +9,5 @@ cue 1 s later fired.
 after that stop. Yielding at once would stop the chase when only the main reader freezes. A cue within those
 90 ms and the lead can still fire.
 
-**Test.** `SilentBackupReaderDoesNotFreewheelAfterAStop` in `tests/unit/sim/chase_interruption_test.cpp`, seen
+**Test.** `SilentBackupReaderDoesNotFreewheelAfterAStop` in `tests/unit/sim/timecode/chase_interruption_test.cpp`, seen
 to fail without the fix.

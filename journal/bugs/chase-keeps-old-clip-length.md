@@ -8,5 +8,5 @@ length, and in a long list 25 of 300 cues ran twice.
 **Fix.** An anchor names its media version, and an activation replaces the chains that have not been
 triggered. Pages carry [whole chains](triggered-chain-is-flattened.md), so none mixes two versions.
 
-**Test.** `FollowUsesTheClipLengthAtItsTrigger` in `tests/unit/sim/chase_interruption_test.cpp`, seen to fail
+**Test.** `FollowUsesTheClipLengthAtItsTrigger` in `tests/unit/sim/timecode/chase_interruption_test.cpp`, seen to fail
 without the fix.

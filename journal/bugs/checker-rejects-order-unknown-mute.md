@@ -7,7 +7,7 @@ were muted, and `MuteChecker` reported that no command explains it.
 
 **Cause.** The checker assumed that a panic that is acknowledged within 100 ms never mutes. The voter knows only that
 the panic arrived during the stall, so its order with a `chase arm` is unknown. It then runs and mutes, as
-[documented](../../docs/configuration.md#control-inputs).
+[documented](../../docs/reference/configuration.md#control-inputs).
 
 **Failed attempt.** Keeping the mute of every executed stale panic as a possible write. An independent review found that
 this also covered panics of known order, and excused a mute for the rest of the run.

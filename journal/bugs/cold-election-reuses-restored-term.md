@@ -12,7 +12,7 @@ acknowledged. The spare then returned and was readmitted with the lost night's e
 **Rejected.** A new generation, as after a forced recovery, would also permit the replacement of committed entries after every power loss.
 
 **Limit.** Each term of the lost night is still chosen with a probability of up to 1 in 65,536. The spare also still takes its node back, so follow the steps for a
-restore in [the manual](../../docs/failures.md).
+restore in [the manual](../../docs/operating/failures.md).
 
 **Cost.** Terms jump at a cold start.
 

@@ -9,4 +9,4 @@ that the cue put on the first surface.
 are unchanged.
 
 **Test.** `AutoFollowIgnoresASurfaceOnWhichItsCueReplacesTheClip` in
-`tests/unit/sim/chase_interruption_test.cpp`, seen to fail without the fix.
+`tests/unit/sim/timecode/chase_interruption_test.cpp`, seen to fail without the fix.

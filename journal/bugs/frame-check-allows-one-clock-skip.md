@@ -5,7 +5,7 @@
 **Symptom.** Power losses in quick succession advance the show clock by 2.84 s and, after a new start of the chase, by 1.56 s.
 Cue 11 runs in frame 411, within the first skip, and not again in frame 631, 4.4 s of frames later.
 
-**Cause.** The checker was wrong. The cue ran at most 2.84 s before its timecode, [as documented](../../docs/cue-lists.md#timecode-chase).
+**Cause.** The checker was wrong. The cue ran at most 2.84 s before its timecode, [as documented](../../docs/operating/cue-lists.md#timecode-chase).
 The other 1.56 s are frames that the second skip added after the run, and took no time.
 
 **Wrong guesses.** The leads were first thought to add up. Allowing 3 s for each start of the chase was undone after an independent review,

@@ -16,7 +16,7 @@ also carries the rest of the started chains, and adds the steps whose cues it ha
 cue at an offset again, and requires that a chain loses no step. Cost: a waiting cue that a load gives a trigger at another time runs in its
 chain and again at the trigger; the released versions ran it only at the trigger.
 
-**Test.** In `tests/unit/sim/chase_interruption_test.cpp`. `PendingFollowThatALoadEditsAndGivesATriggerRunsOnce` and
+**Test.** In `tests/unit/sim/timecode/chase_interruption_test.cpp`. `PendingFollowThatALoadEditsAndGivesATriggerRunsOnce` and
 `FollowThatRunsBeforeTheUpdateOfItsLoadRunsOnce` were seen to fail without the fix. These have the cases that the tester's
 scripts and the seeds showed: `RenumberingRunsAPendingFollowOnceAlthoughALaterOneIsEqual`,
 `PendingFollowSurvivesALoadThatGivesItATriggerAndItsReversal`, `ArmedCueThatALoadMovesIntoAStartedChainRunsOnce`,

@@ -1,6 +1,6 @@
 # A client without a key could occupy every maintenance connection
 
-**Found by** reading: `docs/security.md` listed it as a limit. Eight idle connections made `collect` fail.
+**Found by** reading: `docs/operating/security.md` listed it as a limit. Eight idle connections made `collect` fail.
 
 **Cause.** The acceptor closed the ninth connection, whoever held the first eight.
 

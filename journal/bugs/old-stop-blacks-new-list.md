@@ -13,5 +13,5 @@ The tester also saw that a trigger which a load moves into the past during a pau
 released versions restored it. This stays: without the pause it is not restored either, and restoring everything after
 such a load would bring back stopped clips and replace manual ones.
 
-**Test.** `StopDoesNotApplyToAListThatALaterLoadAdds` in `tests/unit/sim/chase_interruption_test.cpp`, seen to fail
+**Test.** `StopDoesNotApplyToAListThatALaterLoadAdds` in `tests/unit/sim/timecode/chase_interruption_test.cpp`, seen to fail
 without the fix. `TriggerThatALoadMovesIntoThePastWaitsForAJumpEvenInAPause` has the other case.

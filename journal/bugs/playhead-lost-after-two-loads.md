@@ -11,4 +11,4 @@ loading a wrong show that lacks both cues, loading the right one no longer bring
 existing test and the simulator's model required the old result, and were corrected.
 
 **Test.** `PlayheadMovesWithEachLoad`, `PlayheadOfAnUndecidedGoMovesWithEachLoad` in
-`tests/unit/sim/chase_interruption_test.cpp`, seen to fail without the fix.
+`tests/unit/sim/timecode/chase_interruption_test.cpp`, seen to fail without the fix.

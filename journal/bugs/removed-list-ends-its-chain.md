@@ -10,6 +10,6 @@ this would run them twice if the load only renames the list, so the start of a l
 chain: those with the same number, and the same offset or trigger. A first version matched the number and the actions, and a
 tester showed that it both dropped and repeated cues. An update without steps was rejected, because the leader cannot tell when to end that sequence.
 
-**Test.** `LoadThatRemovesAListKeepsItsRunningChainButNoLaterTrigger` in `tests/unit/sim/chase_interruption_test.cpp`,
+**Test.** `LoadThatRemovesAListKeepsItsRunningChainButNoLaterTrigger` in `tests/unit/sim/timecode/chase_interruption_test.cpp`,
 seen to fail without the fix; `StopEndsTheChainOfARemovedList`, `LoadThatRenamesAListRunsItsChainOnce` and
 `LoadThatRenamesAListAndEditsAWaitRunsTheFollowOnce` guard it.

@@ -4,4 +4,4 @@
 
 **Cause.** Running players hold a release of a later term than the restored voters elect.
 
-**Fix.** The step is back in `docs/failures.md`. The program is unchanged, so there is no new test.
+**Fix.** The step is back in `docs/operating/failures.md`. The program is unchanged, so there is no new test.

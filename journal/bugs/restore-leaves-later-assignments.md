@@ -11,7 +11,7 @@ hosts of the voters and the sink were restored.
 
 **Cause.** Every host believes the highest generation that any host announces, even if the log lacks it.
 
-**What changed.** The [procedure](../../docs/failures.md) now includes the other hosts' `replacements.toml` and `data`. With that,
+**What changed.** The [procedure](../../docs/operating/failures.md) now includes the other hosts' `replacements.toml` and `data`. With that,
 the first case recovered in two runs of two, and the tester's controls of the other two pass.
 
 **Why it is open.** A node must follow an announcement without the log: a cold start needs the moved sink before it has a leader,

@@ -10,4 +10,4 @@ triggers; keeping those too would run their cues twice. The new log fields `resu
 select this.
 
 **Test.** `ManualChainSurvivesAResumeAndAJump`, `ResumeKeepsAManualClipOnATimecodeLayer` in
-`tests/unit/sim/chase_interruption_test.cpp`, seen to fail without the fix.
+`tests/unit/sim/timecode/chase_interruption_test.cpp`, seen to fail without the fix.

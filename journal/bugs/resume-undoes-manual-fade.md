@@ -10,5 +10,5 @@ a part that was set by hand, unless a cue in the pause has changed it. Comparing
 was rejected: a trim or a late step looks like a manual seek. Cost: two flags per layer. Older entries lack the fields
 and keep their meaning.
 
-**Test.** `ResumeKeepsAManualFadePauseAndSeekOfATimecodeClip` in `tests/unit/sim/chase_interruption_test.cpp`, seen to
+**Test.** `ResumeKeepsAManualFadePauseAndSeekOfATimecodeClip` in `tests/unit/sim/timecode/chase_interruption_test.cpp`, seen to
 fail without the fix, and `CueThatFallsInAPauseOverridesAManualFadeAndSeek`.

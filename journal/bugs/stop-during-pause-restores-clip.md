@@ -11,5 +11,5 @@ playing. Older entries lack the fields and keep their meaning. A manual fade or 
 needed [another fix](resume-undoes-manual-fade.md).
 
 **Test.** `StopDuringAPauseLeavesTheLayersEmptyUntilTheNextCue`,
-`ResumeRestoresTheCuesOfThePauseButNoStoppedClip` in `tests/unit/sim/chase_interruption_test.cpp`, seen to
+`ResumeRestoresTheCuesOfThePauseButNoStoppedClip` in `tests/unit/sim/timecode/chase_interruption_test.cpp`, seen to
 fail without the fix.

@@ -16,4 +16,4 @@ across midnight. Cost: a start before its first cue empties a stopped source's s
 in the released versions.
 
 **Test.** `StoppedSourceYieldsItsLayerToASourceThatStarts` and `LocateYieldsItsLayerToAStartInTheSameEntry` in
-`tests/unit/sim/chase_interruption_test.cpp`, seen to fail without the fix.
+`tests/unit/sim/timecode/chase_interruption_test.cpp`, seen to fail without the fix.

@@ -12,5 +12,5 @@ omitted cues.
 sequence. That is the [open bug](timecode-cue-repeats-after-long-clock-skip.md), so its exemption covers later
 sequences too.
 
-**Test.** `LaterPowerLossesAndALoadRepeatNoCueThatRanEarly` in `tests/unit/sim/chase_interruption_test.cpp`. A unit test of
+**Test.** `LaterPowerLossesAndALoadRepeatNoCueThatRanEarly` in `tests/unit/sim/timecode/chase_interruption_test.cpp`. A unit test of
 the wrong date went with the field that it tested.

@@ -24,5 +24,5 @@ The chase chooses the first above 3 s, which gives the right picture at once, an
 | End the sequence at the stored limit of the clock | A sink without a majority presents past it. |
 | Hold the clock at E for 2.2 s | It removes only the usual lead, by staying black for those seconds. Every cold start would pay that, and the cues would still miss their frames. |
 
-**Test.** `CueThatRanEarlyDoesNotRunAgainIfTheSourceIsReadLate` in `tests/unit/sim/chase_interruption_test.cpp`, seen to
+**Test.** `CueThatRanEarlyDoesNotRunAgainIfTheSourceIsReadLate` in `tests/unit/sim/timecode/chase_interruption_test.cpp`, seen to
 fail without the fix. `KnownBugChaseTest.CueThatRanEarlyAfterALongClockSkipDoesNotRunAgain` is an expected failure.

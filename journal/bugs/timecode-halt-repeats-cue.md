@@ -9,5 +9,5 @@ sequence extrapolated, so it counted as a backward jump.
 lead. If a fault defers the stop for longer, the cues are armed again, to run on time. A halt
 [just after a power loss](halt-after-clock-skip-repeats-cues.md) needed another fix.
 
-**Test.** `SourceThatContinuesFromAHaltOnACueDoesNotRepeatIt` in `tests/unit/sim/chase_interruption_test.cpp`,
+**Test.** `SourceThatContinuesFromAHaltOnACueDoesNotRepeatIt` in `tests/unit/sim/timecode/chase_interruption_test.cpp`,
 seen to fail without the fix.

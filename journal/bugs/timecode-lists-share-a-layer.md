@@ -12,5 +12,5 @@ keep running; it disagreed with the simulator's model in 11 of 210 seeds, and no
 reads the passed cues of every chased list; the time was not measured.
 
 **Test.** `ListsThatShareALayerRestoreTheLastClipOfAny`, `ListThatALoadAddsLeavesTheClipOfARunningList`,
-`StartOfAnotherSourceLeavesTheClipOfARunningList` in `tests/unit/sim/chase_interruption_test.cpp`, seen to
+`StartOfAnotherSourceLeavesTheClipOfARunningList` in `tests/unit/sim/timecode/chase_interruption_test.cpp`, seen to
 fail without the fix.

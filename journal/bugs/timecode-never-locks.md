@@ -11,4 +11,4 @@ names no configured source raises `timecode_reader_missing`. That alarm at first
 was raised for a list that chased.
 
 **Test.** `FramesThatArriveInBatchesAreChased`, `SourceNameMayDifferInLetterCase` in
-`tests/unit/sim/chase_interruption_test.cpp`, seen to fail without the fix, and `ShowAlarms.NamesOnlyTheListsWhoseSourceHasNoReaderInAnyLetterCase`.
+`tests/unit/sim/timecode/chase_interruption_test.cpp`, seen to fail without the fix, and `ShowAlarms.NamesOnlyTheListsWhoseSourceHasNoReaderInAnyLetterCase`.

@@ -12,4 +12,4 @@ offset per step, and larger anchors where long chains overlap.
 
 **Test.** `StopCueEndsATriggeredChainOnlyAfterItsTrigger`, `ResumeDoesNotContinueAStoppedChain`,
 `LoadDoesNotChangeATriggeredChain`, `ActivationMayNotRemoveAnAssetOfATriggeredChain` in
-`tests/unit/sim/chase_interruption_test.cpp`, seen to fail without the fix.
+`tests/unit/sim/timecode/chase_interruption_test.cpp`, seen to fail without the fix.

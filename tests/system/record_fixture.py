@@ -19,7 +19,7 @@ from harness.cluster import run_cuelock
 from harness.protocols import HOUR_FRAMES, ControlledCluster, encode_artnet, iterate_in_real_time
 from harness.timecode_sender import ARTNET_PORT
 from harness.waiting import wait_until
-from test_operator_tools import stage_assets
+from deployment.test_operator_tools import stage_assets
 
 CONTROL_TABLE = 'timecode = [{source = "main", voter = "voter-0", protocol = "artnet"}]'
 SHOW_TEXT = """version = 1

@@ -1,4 +1,4 @@
-"""The function that docs/playback.md defines, from cues and a show frame to a frame record."""
+"""The function that docs/reference/playback.md defines, from cues and a show frame to a frame record."""
 
 import math
 import struct
@@ -36,7 +36,7 @@ def hash_media_blocks(content):
 
 
 def hash_staged_frames(content, source_frame_count, source_frame_rate, frame_rate):
-    """Returns the hash at each position of a staged file ("Formats" in docs/media.md)."""
+    """Returns the hash at each position of a staged file ("Formats" in docs/operating/media.md)."""
     block_hashes = hash_media_blocks(content)
     rate_ratio = Fraction(source_frame_rate) / frame_rate
     return [

@@ -6,6 +6,6 @@ from .cluster import REPOSITORY
 
 
 def list_blocks(heading, language="sh", page="deployment.md"):
-    text = (REPOSITORY / "docs" / page).read_text()
+    text = next((REPOSITORY / "docs").rglob(page)).read_text()
     section = re.search(rf"^#+ {heading}\n(.*?)(^#|\Z)", text, re.M | re.S)[1]
     return re.findall(rf"```{language}\n(.*?)```", section, re.S)

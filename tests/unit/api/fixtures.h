@@ -27,7 +27,7 @@ inline ClusterStatus make_healthy_status(const Rig& rig) {
   ClusterStatus status{.presenting = true,
                        .leader = NodeId(2),
                        .healthy_voters = 0b111,
-                       .standing = Standing::kAdmitted,
+                       .recovery_state = RecoveryState::kAdmitted,
                        .show_frame = ShowFrame(4020)};
   for (const auto surface : rig.get_all_surfaces().to_vector()) {
     status.surfaces.push_back({.epoch = Epoch(1),

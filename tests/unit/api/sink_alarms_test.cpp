@@ -23,7 +23,7 @@ class SinkAlarmsTest : public testing::Test {
 TEST_F(SinkAlarmsTest, RecoveringVoterWithoutALeaderAdvisesTheRestartOfAFailingSinkFirst) {
   status.cue_log_failing = true;
   status.leader.reset();
-  status.standing = Standing::kEmpty;
+  status.recovery_state = RecoveryState::kEmpty;
   EXPECT_THAT(list_alarms(status, voter, rig),
               ElementsAre(FieldsAre("no_quorum", AllOf(HasSubstr("recover` can lose"),
                                                        Not(HasSubstr("use `cuelock recover`")))),
@@ -33,7 +33,7 @@ TEST_F(SinkAlarmsTest, RecoveringVoterWithoutALeaderAdvisesTheRestartOfAFailingS
 TEST_F(SinkAlarmsTest, FailingSinkWithoutAPictureAdvisesItsRestartNow) {
   status.cue_log_failing = true;
   status.leader.reset();
-  status.standing.reset();
+  status.recovery_state.reset();
   status.presenting = false;
   EXPECT_THAT(list_alarms(status, rig.get_sink(), rig),
               Contains(FieldsAre("cue_log_failing", HasSubstr("restart the sink now"))));
@@ -42,7 +42,7 @@ TEST_F(SinkAlarmsTest, FailingSinkWithoutAPictureAdvisesItsRestartNow) {
 TEST_F(SinkAlarmsTest, FailingSinkWithAPictureRefersToTheVoters) {
   status.cue_log_failing = true;
   status.leader.reset();
-  status.standing.reset();
+  status.recovery_state.reset();
   EXPECT_THAT(list_alarms(status, rig.get_sink(), rig),
               Contains(FieldsAre("cue_log_failing", HasSubstr("now if a voter's alarm"))));
 }

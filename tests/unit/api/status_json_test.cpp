@@ -45,7 +45,7 @@ TEST_F(StatusJson, EncodesAHealthyCluster) {
 TEST_F(StatusJson, RoundTripsHealthyAndDegradedClusters) {
   ClusterStatus degraded{.frame_log_failing = true,
                          .healthy_voters = 0b010,
-                         .standing = Standing::kUnverified,
+                         .recovery_state = RecoveryState::kUnverified,
                          .term = Term(1LL << 40),
                          .last_index = LogIndex(9),
                          .release_index = LogIndex(7),
@@ -74,7 +74,7 @@ TEST_F(StatusJson, RejectsTheStatusOfAnotherRig) {
 }
 
 TEST_F(StatusJson, SuggestsRecoveryOnlyOnARecoveringVoterWithoutALeader) {
-  status.standing = Standing::kEmpty;
+  status.recovery_state = RecoveryState::kEmpty;
   status.healthy_voters = 0b110;
   EXPECT_EQ(get_voter_state(status, voter), "recovering");
   EXPECT_THAT(list_alarms(status, voter, rig),
@@ -82,7 +82,7 @@ TEST_F(StatusJson, SuggestsRecoveryOnlyOnARecoveringVoterWithoutALeader) {
   status.leader.reset();
   EXPECT_THAT(list_alarms(status, voter, rig),
               ElementsAre(match_alarm("no_quorum", "cuelock recover")));
-  status.standing = Standing::kAdmitted;
+  status.recovery_state = RecoveryState::kAdmitted;
   EXPECT_THAT(list_alarms(status, voter, rig),
               ElementsAre(FieldsAre("no_quorum", Not(HasSubstr("recover")))));
 }

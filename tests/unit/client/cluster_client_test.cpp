@@ -194,7 +194,7 @@ TEST_F(ClusterClientTest, PrefersAVoterWithALeaderThenARecoveringVoter) {
   EXPECT_EQ(client.fetch_status().value().node, NodeId(0));
   EXPECT_THAT(get_error_message(client.wait_until(&ClusterStatus::ready, 0s)),
               HasSubstr("voter-0 knows no leader"));
-  status.standing = Standing::kEmpty;
+  status.recovery_state = RecoveryState::kEmpty;
   add_node(1);
   EXPECT_EQ(client.fetch_status().value().node, NodeId(1));
   status = make_healthy_status(config.rig);
@@ -349,7 +349,7 @@ TEST_F(ClusterClientTest, TrustsOnlyTheLeaderOfTheLatestTermOfAMajority) {
 TEST_F(ClusterClientTest, SendsNoSecondCopyOfARestore) {
   auto& voter = add_node(0);
   EXPECT_TRUE(is_acknowledged(client.send_sink_command(SinkVerb::kRestore)));
-  status.standing.reset();
+  status.recovery_state.reset();
   auto& sink = add_node(config.rig.get_sink().value, {{kNoSinkReply, Reply()}});
   EXPECT_EQ(client.send_sink_command(SinkVerb::kRestore).value().status, ReplyStatus::kUnconfirmed);
   EXPECT_THAT(sink.get_history(), ElementsAre("sink command"));

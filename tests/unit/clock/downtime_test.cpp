@@ -21,7 +21,7 @@ class DowntimeTest : public testing::Test {
                              .locked = survivor_time.has_value(),
                              .received_at = survivor_time.value_or(ShowTime()),
                              .sent_at = survivor_time.value_or(ShowTime()),
-                             .standing = Standing::kAdmitted});
+                             .recovery_state = RecoveryState::kAdmitted});
       }
       clock.poll();
     }

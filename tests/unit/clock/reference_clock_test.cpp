@@ -24,7 +24,7 @@ class ReferenceClockTest : public testing::Test {
                              .locked = locked,
                              .received_at = time,
                              .sent_at = time,
-                             .standing = Standing::kAdmitted});
+                             .recovery_state = RecoveryState::kAdmitted});
     }
   }
 

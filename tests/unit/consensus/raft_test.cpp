@@ -44,16 +44,18 @@ struct RaftTest : testing::Test {
     deliver_message(1, AppendRequest{Term(terms.back()),
                                      make_log(terms).copy_slice({}, LogIndex(terms.size()))});
   }
-  void acknowledge_entries(int sender, int index, Standing standing = Standing::kAdmitted) {
-    deliver_message(sender,
-                    AppendReply{store->get_term(), LogIndex(index), LogIndex(index), {}, standing});
+  void acknowledge_entries(int sender, int index,
+                           RecoveryState recovery_state = RecoveryState::kAdmitted) {
+    deliver_message(
+        sender,
+        AppendReply{store->get_term(), LogIndex(index), LogIndex(index), {}, recovery_state});
   }
   void win_election() {
     context.now += 1s;
     run_step();
     for (const bool pre_vote : {true, false}) {
       deliver_message(1, VoteReply{store->get_term(), context.incarnation, pre_vote, true,
-                                   Standing::kAdmitted});
+                                   RecoveryState::kAdmitted});
     }
     ASSERT_FALSE(raft->is_leader()) << "the candidate's own vote is not durable";
     complete_write();
@@ -85,7 +87,7 @@ TEST_F(RaftTest, CommitsAPrefixWhileLaterEntriesAreInFlight) {
 TEST_F(RaftTest, RecoveringVoterDoesNotCount) {
   win_election();
   complete_write();
-  acknowledge_entries(2, 1, Standing::kUnverified);
+  acknowledge_entries(2, 1, RecoveryState::kUnverified);
   EXPECT_EQ(raft->get_commit_index(), LogIndex(0));
 }
 
@@ -110,7 +112,7 @@ TEST_F(RaftTest, VoteIsDurableAndBelongsToOneIncarnation) {
   complete_write();
   EXPECT_TRUE(take_messages<VoteReply>(context).at(0).granted);
   restart_voter();
-  EXPECT_EQ(store->get_standing(), Standing::kAdmitted);
+  EXPECT_EQ(store->get_recovery_state(), RecoveryState::kAdmitted);
   deliver_message(1, VoteRequest{Term(5)}, 10);
   EXPECT_FALSE(take_messages<VoteReply>(context).at(0).granted);
 }
@@ -121,7 +123,7 @@ TEST_F(RaftTest, MarkerRevealsARolledBackDisk) {
   complete_write();
   disk.segments = backup;
   restart_voter();
-  EXPECT_EQ(store->get_standing(), Standing::kEmpty);
+  EXPECT_EQ(store->get_recovery_state(), RecoveryState::kEmpty);
 }
 
 TEST_F(RaftTest, UnmarkedEntriesAreDurableOnlyAfterAnotherSync) {
@@ -144,7 +146,7 @@ TEST_F(RaftTest, LeaderWithoutRepliesStepsDown) {
 }
 
 TEST(Quorum, RecoveryRulesNeedLargerQuorums) {
-  using enum Standing;
+  using enum RecoveryState;
   EXPECT_FALSE(
       has_quorum(QuorumRule::kOrdinary, {kAdmitted, kAdmitted, kUnverified, kUnverified}, 5));
   EXPECT_TRUE(has_quorum(QuorumRule::kCold, {kAdmitted, kAdmitted, kUnverified, kUnverified}, 5));
@@ -161,11 +163,12 @@ TEST_F(RaftTest, ForcedRecoveryStartsAGenerationAlthoughEveryVoterAnswers) {
     restart_voter();
     Candidate candidate(context, *store);
     for (const int voter : {1, 2}) {
-      candidate.receive_reply({NodeId(voter), Incarnation(voter)},
-                              {Term(1), context.incarnation, true, true, Standing::kUnverified});
+      candidate.receive_reply(
+          {NodeId(voter), Incarnation(voter)},
+          {Term(1), context.incarnation, true, true, RecoveryState::kUnverified});
     }
     ASSERT_FALSE(candidate.poll({Term(1), is_forced}));
-    EXPECT_EQ(candidate.get_ballot().rule, QuorumRule::kCold);
+    EXPECT_EQ(candidate.get_vote_tracker().rule, QuorumRule::kCold);
     EXPECT_EQ(store->get_term() >= get_next_term(QuorumRule::kForced, Term(1)), is_forced);
   }
 }

@@ -34,16 +34,16 @@ class Preflight : public testing::Test {
                                        .media_versions = {format_media_version({})}});
   }
 
-  [[nodiscard]] std::vector<PreflightFinding> judge_observations(
+  [[nodiscard]] std::vector<PreflightFinding> evaluate_observations(
       const boost::json::array& alarms = {}) const {
-    return judge_rig(
+    return evaluate_rig(
         config_,
         {NodeStatus{status_, NodeId(), boost::json::object{{"alarms", alarms}}}, inspections_});
   }
 
   [[nodiscard]] std::vector<PreflightCheck> list_findings() const {
     std::vector<PreflightCheck> checks;
-    for (const auto& finding : judge_observations()) {
+    for (const auto& finding : evaluate_observations()) {
       EXPECT_NE(finding.fix, "");
       checks.push_back(finding.check);
     }
@@ -56,7 +56,7 @@ class Preflight : public testing::Test {
                         .presenting = true,
                         .leader = NodeId(),
                         .healthy_voters = 0b111,
-                        .standing = Standing::kAdmitted,
+                        .recovery_state = RecoveryState::kAdmitted,
                         .surfaces = {{.on_air = kOnAir, .standby = kStandby}}};
   std::vector<Result<HostInspection>> inspections_;
 };
@@ -105,7 +105,7 @@ TEST_F(Preflight, JudgesVerificationAndRedundancy) {
 
 TEST_F(Preflight, MissingAssetOfTheShowFailsARedundantRig) {
   const boost::json::object alarm{{"code", "show_asset_missing"}, {"message", "Activate it."}};
-  const auto findings = judge_observations(boost::json::array(1, alarm));
+  const auto findings = evaluate_observations(boost::json::array(1, alarm));
   ASSERT_EQ(findings.size(), 1);
   EXPECT_EQ(findings[0].check, kMedia);
   EXPECT_EQ(findings[0].severity, Severity::kFailure);
@@ -119,7 +119,8 @@ TEST_F(Preflight, NetworkLimitsDependOnTheNumberOfHosts) {
   inspections_[0]->max_neighbour_count = 133;
   inspections_[1]->send_buffer_bytes = 212'992;
   EXPECT_THAT(list_findings(), testing::ElementsAre(kLinks, kLinks));
-  for (const auto& finding : judge_observations()) EXPECT_EQ(finding.severity, Severity::kFailure);
+  for (const auto& finding : evaluate_observations())
+    EXPECT_EQ(finding.severity, Severity::kFailure);
 }
 
 TEST_F(Preflight, AlarmOfAnyNodeFailsUnlessItIsAdvisory) {
@@ -127,10 +128,10 @@ TEST_F(Preflight, AlarmOfAnyNodeFailsUnlessItIsAdvisory) {
        {std::pair("unknown_code", Severity::kFailure), std::pair("muted", Severity::kFailure),
         std::pair("frame_log_failing", Severity::kWarning)}) {
     const boost::json::array alarms(1, boost::json::object{{"code", code}, {"message", "Fix."}});
-    const auto findings =
-        judge_rig(config_, {NodeStatus{status_, NodeId(), boost::json::object()},
-                            inspections_,
-                            {NodeStatus{status_, kSink, boost::json::object{{"alarms", alarms}}}}});
+    const auto findings = evaluate_rig(
+        config_, {NodeStatus{status_, NodeId(), boost::json::object()},
+                  inspections_,
+                  {NodeStatus{status_, kSink, boost::json::object{{"alarms", alarms}}}}});
     ASSERT_EQ(findings.size(), 1);
     EXPECT_EQ(findings[0].subject, "sink");
     EXPECT_THAT(findings[0].problem, testing::HasSubstr(code));
@@ -141,7 +142,7 @@ TEST_F(Preflight, AlarmOfAnyNodeFailsUnlessItIsAdvisory) {
 TEST(PreflightInputs, FindsMscInputsThatFireAGoTwice) {
   std::vector<MscInputConfig> inputs{{.console = "main"}, {.console = "backup"}};
   const auto find_severity = [&](const std::vector<ConsoleGroup>& groups) {
-    const auto findings = judge_msc_inputs(inputs, groups);
+    const auto findings = evaluate_msc_inputs(inputs, groups);
     return findings.empty() ? std::nullopt : std::optional(findings[0].severity);
   };
   const std::vector<ConsoleGroup> one_group{{"desk", {"main", "backup"}}};

@@ -13,7 +13,7 @@ using testing::HasSubstr;
 class ReplaceGuard : public testing::Test {
  protected:
   ReplaceGuard() {
-    status_.standing.reset();
+    status_.recovery_state.reset();
     status_.surfaces[0].standby.reset();
     first_status_ = status_;
     config_.nodes.back().http_port = sink_.get_port();

@@ -1,12 +1,12 @@
 // Several voters submit one MSC broadcast, and the show has no console group.
 
 #include "sequencer/stamping.h"
-#include "support/ledger_fixture.h"
+#include "support/voter_state_machine_fixture.h"
 
 namespace cuelock::fixtures {
 namespace {
 
-struct BroadcastTest : LedgerFixture {
+struct BroadcastTest : StateMachineFixture {
   MediaTable media_table{context};
   SnapshotBuilder snapshots{context, log};
   ShowFrame frame{100};
@@ -22,7 +22,7 @@ struct BroadcastTest : LedgerFixture {
                           TransportCommand{{{TransportVerb::kGo, "", "1"}}}};
     const auto operation = stamp_request(
         request, {frame},
-        {rig, ledger, rig.frame_rate.get_frame_start(frame), {}, media_table, snapshots});
+        {rig, state_machine, rig.frame_rate.get_frame_start(frame), {}, media_table, snapshots});
     append_operation(operation);
     return is_timed(operation);
   }

@@ -1,12 +1,12 @@
 #include "sequencer/stamping.h"
 
-#include "support/ledger_fixture.h"
+#include "support/voter_state_machine_fixture.h"
 
 namespace cuelock::fixtures {
 namespace {
 
 /// Starts with a full schedule: 20 cues of 1,000 actions at frame 1,000.
-struct ScheduleLimitTest : LedgerFixture {
+struct ScheduleLimitTest : StateMachineFixture {
   MediaTable media_table{context};
   SnapshotBuilder snapshots{context, log};
   ShowFrame frame{10};
@@ -18,8 +18,8 @@ struct ScheduleLimitTest : LedgerFixture {
   RefusalReason submit_request(const Request& request) {
     append_operation(stamp_request(
         request, {frame},
-        {rig, ledger, rig.frame_rate.get_frame_start(frame), {}, media_table, snapshots}));
-    return ledger.find_record(hash_bytes_wide(request.request_id), 0)->get_reply().reason;
+        {rig, state_machine, rig.frame_rate.get_frame_start(frame), {}, media_table, snapshots}));
+    return state_machine.find_record(hash_bytes_wide(request.request_id), 0)->get_reply().reason;
   }
   RefusalReason schedule_cue(const std::string& request_id) {
     return submit_request({.request_id = request_id,

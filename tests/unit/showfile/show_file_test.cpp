@@ -12,7 +12,7 @@ Result<Show> parse_cue(const std::string& keys, const Rig& rig = make_arena_rig(
 }
 
 TEST(ShowFileTest, ReadsTheExampleInTheManual) {
-  const std::string page = read_source_file("docs/show-file.md");
+  const std::string page = read_source_file("docs/reference/show-file.md");
   const std::size_t start = page.find("version = 1");
   const SurfaceSet wall{SurfaceId(0), SurfaceId(1), SurfaceId(2)};
   const Rig rig = make_arena_rig();

@@ -1,8 +1,8 @@
-#include "sim/chain_checker.h"
+#include "sim/checkers/chain_checker.h"
 
 #include <gtest/gtest.h>
 
-#include "sim/observer.h"
+#include "sim/environment/observer.h"
 
 namespace cuelock::sim {
 namespace {

@@ -185,7 +185,7 @@ TEST_F(RegressionTest, ReleaseDuringWarmUpSurvivesTheSinkAndTheOnlyVoter) {
   start_cluster(make_rig(1, 1));
   const auto release_index = get_status(sink_).release_index;
   cut_links(voters_, players_);
-  drop_messages({sink_}, players_, is_message<Tally>, 300ms);
+  drop_messages({sink_}, players_, is_message<FenceUpdate>, 300ms);
   drop_messages(players_, {sink_}, is_message<FetchRequest>, 300ms);
   cut_power({sink_});
   start_nodes({sink_});

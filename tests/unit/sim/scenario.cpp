@@ -31,11 +31,11 @@ void Scenario::observe_tick(const ClosedTick& tick) {
   max_lateness_ = std::max(max_lateness_, tick.lateness);
   muted_ = tick.muted;
   blank_count_ += std::ssize(cluster_->get_rig().surfaces);
-  for (const auto& judged : tick.records) {
-    ++verdict_counts_[judged.verdict];
-    if (judged.verdict != Verdict::kPresented) continue;
+  for (const auto& classified : tick.records) {
+    ++verdict_counts_[classified.verdict];
+    if (classified.verdict != Verdict::kPresented) continue;
     --blank_count_;
-    presented_record_ = judged.record;
+    presented_record_ = classified.record;
   }
 }
 

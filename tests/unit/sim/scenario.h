@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "sim/history_checker.h"
+#include "sim/checkers/history_checker.h"
 #include "sim/simulation.h"
 #include "sim/tracer.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "sim/scenario.h"
-#include "sim/timecode_source.h"
+#include "sim/workload/timecode_source.h"
 
 namespace cuelock::sim {
 

@@ -1,4 +1,4 @@
-#include "sink/announcer.h"
+#include "sink/release_publisher.h"
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@
 namespace cuelock::fixtures {
 namespace {
 
-TEST(Announcer, AnnouncementToAllPlayersIsUrgentOnlyNearTheCutoffOfACue) {
+TEST(ReleasePublisher, AnnouncementToAllPlayersIsUrgentOnlyNearTheCutoffOfACue) {
   const Rig rig = make_rig();
   for (const auto& [margin, expected] :
        {std::pair(7ms, Delivery::kUrgent), std::pair(12ms, Delivery::kDeferred)}) {
@@ -17,7 +17,7 @@ TEST(Announcer, AnnouncementToAllPlayersIsUrgentOnlyNearTheCutoffOfACue) {
     const OutputRegisters registers;
     const Switcher switcher(context, registers);
     const ConfirmationTracker confirmations;
-    Announcer announcer(context, players, switcher, confirmations);
+    ReleasePublisher announcer(context, players, switcher, confirmations);
 
     const LogPosition release{Term(1), LogIndex(1)};
     const LocalTime cutoff = context.now + margin;

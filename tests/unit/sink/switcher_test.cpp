@@ -42,7 +42,7 @@ TEST_F(SwitcherTest, StandbyTakesOverInTheSameTickAndThePrimaryIsFenced) {
   EXPECT_THAT(run_tick({{1, 20, 2}, {0, 10, 1}}), ElementsAre(kStandby, kPresented));
   EXPECT_THAT(run_tick({{1, 20, 2}}), ElementsAre(kPresented));
   EXPECT_THAT(run_tick({{0, 10, 1}, {1, 20, 2}}), ElementsAre(kStaleEpoch, kPresented));
-  EXPECT_EQ(take_messages<Tally>(context).at(0).fence, (Fence{Epoch(2), Incarnation(20)}));
+  EXPECT_EQ(take_messages<FenceUpdate>(context).at(0).fence, (Fence{Epoch(2), Incarnation(20)}));
   EXPECT_THAT(run_tick({{0, 10, 3}, {1, 20, 2}}), ElementsAre(kStandby, kPresented));
 }
 

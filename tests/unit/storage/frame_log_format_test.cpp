@@ -65,14 +65,14 @@ RecordedTick draw_tick() {
                   Duration(draw_integer()), LogIndex(draw_integer())};
   tick.downtime = {draw_integer(), *rc::gen::arbitrary<bool>()};
   tick.records.resize(*rc::gen::inRange(0, 12));
-  for (auto& judged : tick.records) {
-    judged = {NodeId(draw_integer()),
-              Incarnation(draw_integer()),
-              {ShowFrame(draw_integer()), Epoch(draw_integer()), draw_integer()},
-              static_cast<Verdict>(*rc::gen::inRange(0, 6))};
-    judged.record.history_hash = draw_integer();
-    judged.record.content_hash = draw_integer();
-    judged.record.is_sink_silent = *rc::gen::arbitrary<bool>();
+  for (auto& classified : tick.records) {
+    classified = {NodeId(draw_integer()),
+                  Incarnation(draw_integer()),
+                  {ShowFrame(draw_integer()), Epoch(draw_integer()), draw_integer()},
+                  static_cast<Verdict>(*rc::gen::inRange(0, 6))};
+    classified.record.history_hash = draw_integer();
+    classified.record.content_hash = draw_integer();
+    classified.record.is_sink_silent = *rc::gen::arbitrary<bool>();
   }
   return {tick, draw_integer()};
 }

@@ -11,12 +11,12 @@ constexpr std::size_t kSurfaceCount = 3;
 struct SampleTick {
   SurfaceSet presented;
   bool late = false;
-  bool blank_excused = false;
+  bool is_blank_exempt = false;
 };
 
 SampleTick draw_tick() {
   SampleTick tick{.late = *rc::gen::element(true, false, false),
-                  .blank_excused = *rc::gen::element(true, false, false)};
+                  .is_blank_exempt = *rc::gen::element(true, false, false)};
   for (SurfaceId surface; surface.value < kSurfaceCount; ++surface) {
     if (*rc::gen::element(true, true, false)) tick.presented.insert(surface);
   }
@@ -35,7 +35,7 @@ DefectCounts count_by_definition(const std::vector<SampleTick>& ticks,
     }
     if (!after.empty()) after = after | dark_surfaces;
     const SampleTick& tick = ticks[index];
-    const bool blank = !tick.blank_excused && !((before & after) - tick.presented).empty();
+    const bool blank = !tick.is_blank_exempt && !((before & after) - tick.presented).empty();
     if (blank) ++counts.blank;
     if (tick.late) ++counts.late;
     if (blank || tick.late) ++counts.any;
@@ -49,7 +49,7 @@ TEST(DefectCounter, MatchesACountOverStoredTicks) {
     std::vector<SampleTick> ticks;
     while (ticks.size() < 40) {
       const SampleTick& tick = ticks.emplace_back(draw_tick());
-      counter.add_tick({.late = tick.late}, tick.presented, tick.blank_excused);
+      counter.add_tick({.late = tick.late}, tick.presented, tick.is_blank_exempt);
       for (const SurfaceSet& dark_surfaces : {SurfaceSet(), draw_tick().presented}) {
         RC_ASSERT(counter.get_counts(dark_surfaces) == count_by_definition(ticks, dark_surfaces));
       }

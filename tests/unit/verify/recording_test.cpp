@@ -451,7 +451,7 @@ TEST_F(RecordedShow, ExportsTheMute) {
 TEST_F(RecordedShow, ExportsARowForEveryRecordAndBlank) {
   show.remove_records(130, 130, 1);
   show.ticks[130].presented_at = LocalTime(987ns);
-  for (auto& judged : show.ticks[130].records) judged.record.content_hash = 0xabc;
+  for (auto& classified : show.ticks[130].records) classified.record.content_hash = 0xabc;
   show.ticks = {{SampleShow::kFirstTick, show.ticks[130]}};
   write_recording();
   EXPECT_THAT(

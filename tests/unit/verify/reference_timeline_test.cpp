@@ -55,7 +55,7 @@ class ReferenceTimelineTest : public testing::Test {
   }
 
   void expect_layers(int frame, const std::vector<VisibleLayer>& layers) {
-    const Evidence evidence{SampleShow::make_rig(), {}, SampleShow::compute_fake_digest};
+    const VerifierInput evidence{SampleShow::make_rig(), {}, SampleShow::compute_fake_digest};
     const Log log = SampleShow::make_log(operations_);
     VerificationReport report;
     LogInterpreter interpreter(log, report);

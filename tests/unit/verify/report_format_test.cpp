@@ -41,7 +41,7 @@ TEST_F(ReportFormat, ClaimsNoPromiseWithoutEvidence) {
   EXPECT_THAT(format_report_text(verify_show()), HasSubstr("P6  no evidence"));
   ticks.clear();
   operations.clear();
-  for (const auto& promise : verify_show().judge_promises()) {
+  for (const auto& promise : verify_show().evaluate_promises()) {
     EXPECT_EQ(promise.status, PromiseStatus::kNoEvidence) << promise.name;
   }
 }

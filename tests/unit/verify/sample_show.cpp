@@ -27,7 +27,7 @@ SampleShow::SampleShow(Rig initial_rig, MediaDigestFunction digest_function)
   for (int tick = kFirstTick; tick <= kLastTick; ++tick) add_tick(tick);
   execute_cue(3, 105);
   execute_cue(5, 112);
-  JudgedRecord stale = get_record(130, 0, 0);
+  ClassifiedRecord stale = get_record(130, 0, 0);
   stale.record.epoch = Epoch(1);
   stale.verdict = Verdict::kStaleEpoch;
   ticks[130].records.insert(ticks[130].records.begin(), stale);
@@ -138,19 +138,19 @@ Reply& SampleShow::get_reply(std::string_view request_id) {
   return reply ? *reply : reply.emplace();
 }
 
-JudgedRecord& SampleShow::get_record(int tick, int surface, std::size_t slot) {
+ClassifiedRecord& SampleShow::get_record(int tick, int surface, std::size_t slot) {
   auto& records = ticks.at(tick).records;
   const auto record =
       std::ranges::find(records.rbegin(), records.rend(), rig.get_player(SurfaceId(surface), slot),
-                        &JudgedRecord::player);
+                        &ClassifiedRecord::player);
   CUELOCK_INVARIANT(record != records.rend());
   return *record;
 }
 
 void SampleShow::remove_records(int first_tick, int last_tick, int surface) {
   for (int tick = first_tick; tick <= last_tick; ++tick) {
-    std::erase_if(ticks.at(tick).records, [&](const JudgedRecord& judged) {
-      return rig.get_surface(judged.player) == SurfaceId(surface);
+    std::erase_if(ticks.at(tick).records, [&](const ClassifiedRecord& classified) {
+      return rig.get_surface(classified.player) == SurfaceId(surface);
     });
   }
 }
@@ -176,17 +176,17 @@ void SampleShow::append_transport(const std::string& request_id, const ResolvedO
   stamped.resolution = std::make_shared<Resolution>(Resolution{{operation}});
   operations.emplace_back(Outcome{LogIndex(index)});
   for (int tick = frame; tick <= kLastTick; ++tick) {
-    for (JudgedRecord& judged : ticks.at(tick).records) {
-      judged.record.history_hash = hash_values(judged.record.history_hash, 1, index, frame);
+    for (ClassifiedRecord& classified : ticks.at(tick).records) {
+      classified.record.history_hash = hash_values(classified.record.history_hash, 1, index, frame);
     }
   }
 }
 
 void SampleShow::execute_cue(int index, int frame, int last_tick) {
   for (int tick = frame; tick <= last_tick; ++tick) {
-    for (JudgedRecord& judged : ticks.at(tick).records) {
-      ++judged.record.cue_sequence;
-      judged.record.history_hash = hash_values(judged.record.history_hash, 1, index, frame);
+    for (ClassifiedRecord& classified : ticks.at(tick).records) {
+      ++classified.record.cue_sequence;
+      classified.record.history_hash = hash_values(classified.record.history_hash, 1, index, frame);
     }
   }
 }

@@ -9,7 +9,7 @@
 namespace cuelock {
 
 /// A valid show with 3 voters and 2 surfaces over ticks 100 to 139, for tests to corrupt. Its
-/// records are written out from docs/playback.md, not computed by the code under test.
+/// records are written out from docs/reference/playback.md, not computed by the code under test.
 ///
 ///   index  entry
 ///    1     TermStart
@@ -45,7 +45,7 @@ struct SampleShow {
   ClientAttempt& get_attempt(std::string_view request_id);
   Reply& get_reply(std::string_view request_id);
   /// The player's last record in the tick.
-  JudgedRecord& get_record(int tick, int surface, std::size_t slot);
+  ClassifiedRecord& get_record(int tick, int surface, std::size_t slot);
   void remove_records(int first_tick, int last_tick, int surface);
   /// Appends a cue without visible effect, released with `release_tick`. Changes no record.
   void append_released_cue(const std::string& request_id, int frame, int release_tick);

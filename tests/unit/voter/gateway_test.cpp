@@ -1,13 +1,13 @@
 #include "voter/gateway.h"
 
-#include "support/ledger_fixture.h"
+#include "support/voter_state_machine_fixture.h"
 
 namespace cuelock::fixtures {
 namespace {
 
 /// Starts with an array of 5,000 cues from the console "flood", of which some must wait.
-struct GatewayOverloadTest : LedgerFixture {
-  Gateway gateway{context, ledger};
+struct GatewayOverloadTest : StateMachineFixture {
+  Gateway gateway{context, state_machine};
   AttemptId last_attempt;
 
   void SetUp() override {

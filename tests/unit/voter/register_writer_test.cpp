@@ -1,12 +1,12 @@
 #include "model/register_writer.h"
 
-#include "support/ledger_fixture.h"
+#include "support/voter_state_machine_fixture.h"
 
 namespace cuelock::fixtures {
 namespace {
 
 /// Commands that have waited through a stall of 1 s.
-struct RegisterWriterTest : LedgerFixture {
+struct RegisterWriterTest : StateMachineFixture {
   void submit_command(SinkVerb verb, Duration min_age, std::uint64_t stream_id) {
     registers.merge_writes(writer.make_writes(
         verb, {}, {context.now - min_age, 1s - min_age, stream_id}, {.time = ShowTime(1h)}));

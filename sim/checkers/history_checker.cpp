@@ -1,0 +1,71 @@
+#include "sim/checkers/history_checker.h"
+
+#include "base/hash.h"
+#include "verify/checks/log_checks.h"
+
+namespace cuelock::sim {
+namespace {
+
+ClusterLogs collect_logs(const Cluster& cluster) {
+  const auto get_log = [&](NodeId node) {
+    return cluster.get_host(node).get_disk().get_synced_log().log;
+  };
+  ClusterLogs logs{.sink = get_log(cluster.get_rig().get_sink())};
+  for (const auto voter : cluster.get_voters()) logs.voters.push_back(get_log(voter));
+  return logs;
+}
+
+VerifierInput collect_evidence(const Cluster& cluster) {
+  VerifierInput evidence{
+      .rig = cluster.get_rig(),
+      .logs = collect_logs(cluster),
+      .get_media_digest =
+          [](MediaPosition position) { return hash_bytes(get_media_bytes(position)); },
+      .history = {.complete = true}};
+  for (const auto& attempt : cluster.get_attempts()) {
+    const LocalTime sent_at(attempt.sent_at.time_since_epoch());
+    const LocalTime replied_at(attempt.replied_at.time_since_epoch());
+    evidence.history.attempts.push_back(
+        {attempt.request, attempt.voter, sent_at, sent_at, replied_at, attempt.reply});
+  }
+  return evidence;
+}
+
+}  // namespace
+
+ReleasedLog::ReleasedLog(const Cluster& cluster)
+    : evidence{cluster.get_rig(), collect_logs(cluster)},
+      interpreter(verify::select_authoritative_log(evidence.logs), report) {
+  interpreter.release_entries(verify::find_stored_release(evidence.logs));
+  if (const auto& sink = cluster.get_host(evidence.rig.get_sink()); sink.is_running()) {
+    interpreter.release_entries(sink.get_status().release_index);
+  }
+}
+
+HistoryChecker::HistoryChecker(const Cluster& finished_cluster)
+    : verifier_(collect_evidence(finished_cluster)) {}
+
+void HistoryChecker::observe_sink_start(bool has_marker) {
+  verifier_.begin_sink_run(has_marker ? SinkMarker::kKept : SinkMarker::kPossiblyLost);
+}
+
+VerificationReport HistoryChecker::finish_report() {
+  auto report = verifier_.finish_report();
+  // The verifier cannot know whether the standby was connected. TakeoverChecker does.
+  report.violations.erase(Check::kSlowTakeover);
+  if (report.violations.empty()) return report;
+  const auto& [check, violations] = *report.violations.begin();
+  throw Violation("P{}: {}: {}", get_promise_number(check), get_check_name(check),
+                  violations.examples.front());
+}
+
+VerificationReport TickBuffer::check_history(const Cluster& finished_cluster) const {
+  HistoryChecker checker(finished_cluster);
+  for (const auto& [has_marker, ticks] : sink_runs_) {
+    checker.observe_sink_start(has_marker);
+    for (const auto& tick : ticks) checker.observe_tick(tick);
+  }
+  return checker.finish_report();
+}
+
+}  // namespace cuelock::sim

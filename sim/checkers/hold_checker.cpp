@@ -1,0 +1,72 @@
+#include "sim/checkers/hold_checker.h"
+
+#include "wire/operation_codec.h"
+
+namespace cuelock::sim {
+
+HoldChecker::HoldChecker(Cluster& cluster)
+    : cluster_(cluster), rig_(cluster.get_rig()), held_indexes_(rig_.surfaces.size()) {
+  cluster.add_observer(*this);
+}
+
+void HoldChecker::observe_message(NodeId sender, NodeId /*destination*/, const Message& message,
+                                  std::optional<GlobalTime> /*arrival*/) {
+  if (const auto* report = std::get_if<PlayerReport>(&message)) {
+    const auto surface = rig_.get_surface(sender);
+    auto& held_index = held_indexes_[surface.value];
+    if (report->held.index <= held_index) return;
+    held_index = report->held.index;
+    hold_frames_[surface.value][held_index] = report->rendered_frame;
+  } else if (const auto* release = std::get_if<ReleaseReport>(&message)) {
+    releases_.try_emplace(release->release.index, held_indexes_);
+  }
+}
+
+void HoldChecker::observe_reply(const Attempt& attempt) {
+  const auto& reply = *attempt.reply;
+  if (reply.status == ReplyStatus::kRefused || reply.log_index == LogIndex()) return;
+  auto required_surfaces = find_addressed_surfaces(attempt);
+  for (const auto surface : reply.skipped_surfaces) required_surfaces.erase(surface);
+  const auto release = releases_.lower_bound(reply.log_index);
+  for (const auto surface : required_surfaces.to_vector()) {
+    if (release != releases_.end() && release->second[surface.value] >= reply.log_index) continue;
+    // A kept entry is released without a hold. Its surface holds it by its frame, or is named.
+    const auto& frames = hold_frames_[surface.value];
+    const auto hold = frames.lower_bound(reply.log_index);
+    const bool is_held_in_time = hold != frames.end() && hold->second <= reply.assigned_frame;
+    if ((is_held_in_time || std::ranges::count(reply.failed_surfaces, surface) > 0) &&
+        is_kept(reply.log_index))
+      continue;
+    throw Violation("P1: cue {} was decided without a release after a hold by {}",
+                    attempt.request.request_id, rig_.surfaces[surface.value].name);
+  }
+}
+
+const Log& HoldChecker::get_latest_log() const {
+  const auto get_log = [&](NodeId voter) -> const Log& {
+    return cluster_.get_host(voter).get_disk().get_synced_log().log;
+  };
+  return get_log(std::ranges::max(cluster_.get_voters(), {}, [&](NodeId candidate) {
+    return get_log(candidate).get_last_position();
+  }));
+}
+
+bool HoldChecker::is_kept(LogIndex index) const {
+  const auto& log = get_latest_log();
+  for (auto later = index + 1; later <= log.get_last_index(); ++later) {
+    const auto operation = decode_entry(log.get_entry(later));
+    const auto* reschedule = std::get_if<Reschedule>(&operation);
+    if (reschedule != nullptr && reschedule->release_index >= index)
+      return reschedule->is_release_unknown;
+  }
+  return false;
+}
+
+SurfaceSet HoldChecker::find_addressed_surfaces(const Attempt& attempt) const {
+  if (!std::holds_alternative<TransportCommand>(attempt.request.command))
+    return get_addressed_surfaces(attempt.request);
+  const auto operation = decode_entry(get_latest_log().get_entry(attempt.reply->log_index));
+  return std::get<StampedRequest>(operation).get_addressed_surfaces();
+}
+
+}  // namespace cuelock::sim

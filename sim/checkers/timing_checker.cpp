@@ -1,0 +1,294 @@
+#include "sim/checkers/timing_checker.h"
+
+namespace cuelock::sim {
+namespace {
+
+constexpr Duration kReadinessCheckInterval = 100ms;
+/// A cue is on time if its frame is within the lead of its send time plus this.
+constexpr Duration kTransitAllowance = 2ms;
+/// Two syncs, because one may be in progress, a round trip and four wake-ups take at most 6 ms.
+constexpr Duration kCommitTimeout = 7ms;
+
+/// No operation may follow the fourth go to or back of one command.
+bool exceeds_restore_limit(const Request& request) {
+  const auto* command = std::get_if<TransportCommand>(&request.command);
+  return command != nullptr &&
+         std::count_if(command->operations.begin(), command->operations.end() - 1,
+                       [](const auto& operation) {
+                         return operation.verb == TransportVerb::kGoto ||
+                                operation.verb == TransportVerb::kBack;
+                       }) >= 4;
+}
+
+/// Whether another transport command was unanswered when `attempt` was sent, or at most one frame
+/// earlier, and may have been refused for a reason of its own.
+bool overlaps_refused_command(const Cluster& cluster, const Attempt& attempt) {
+  const auto margin = cluster.get_rig().frame_rate.get_period() + kTransitAllowance;
+  return std::ranges::any_of(cluster.get_attempts(), [&](const Attempt& other) {
+    if (other.id == attempt.id || !std::holds_alternative<TransportCommand>(other.request.command))
+      return false;
+    if (!other.reply) return other.sent_at + kReplyTimeout >= attempt.sent_at;
+    return other.reply->status != ReplyStatus::kAcknowledged &&
+           other.reply->reason != RefusalReason::kEarlierGoRefused &&
+           other.replied_at + margin >= attempt.sent_at;
+  });
+}
+
+LogPosition read_marked_release(Cluster& cluster) {
+  auto& disk = cluster.get_host(cluster.get_rig().get_sink()).get_disk();
+  const auto marker = disk.read_marker().value_or(Marker());
+  return {Term(marker[0]), LogIndex(marker[1])};
+}
+
+}  // namespace
+
+TimingChecker::TimingChecker(Cluster& cluster) : cluster_(cluster), rig_(cluster.get_rig()) {
+  cluster.add_observer(*this);
+  schedule_readiness_check();
+}
+
+void TimingChecker::schedule_readiness_check() {
+  cluster_.get_scheduler().schedule_task(kReadinessCheckInterval, [this] {
+    if (cluster_.get_fault_end() + kRecoveryTimeout <= cluster_.get_time()) check_readiness();
+    schedule_readiness_check();
+  });
+}
+
+void TimingChecker::check_readiness() const {
+  if (sink_lacks_prefix_) throw Violation("the sink lacks old entries without a recent fault");
+  for (NodeId node; node <= rig_.get_sink(); ++node) {
+    const auto status = cluster_.get_host(node).get_status();
+    if (!status.ready || status.redundant != (rig_.voter_count > 1)) {
+      throw Violation("{} reports ready={} redundant={} without a recent fault",
+                      rig_.get_node_name(node), status.ready, status.redundant);
+    }
+  }
+}
+
+GlobalTime TimingChecker::get_player_fault_end(NodeId player) const {
+  auto& host = cluster_.get_host(player);
+  return std::max({host.get_process_fault_end(), host.get_media().get_fault_end(),
+                   unserved_times_[player.value],
+                   cluster_.get_network().get_fault_end(player, rig_.get_sink())});
+}
+
+void TimingChecker::observe_tick(const ClosedTick& tick) {
+  const auto now = last_tick_time_ = cluster_.get_time();
+  if (sink_lacks_prefix_) check_backfill(tick);
+  SurfaceSet presented;
+  for (const auto& classified : tick.records) {
+    if (classified.verdict == Verdict::kPresented)
+      presented.insert(rig_.get_surface(classified.player));
+  }
+  if (!presented.empty()) last_presentation_time_ = now;
+  if (cluster_.get_host(rig_.get_sink()).get_process_fault_end() + kCatchUpTimeout > now) return;
+  for (const auto surface : (rig_.get_all_surfaces() - presented).to_vector()) {
+    for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
+      const auto player = rig_.get_player(surface, slot);
+      if (get_player_fault_end(player) + kCatchUpTimeout > now) continue;
+      throw Violation("P3: tick {} is blank although {} is running and connected", tick.tick.value,
+                      rig_.get_node_name(player));
+    }
+  }
+}
+
+bool TimingChecker::is_steady_source(NodeId source, NodeId node, Duration duration) const {
+  // Before the first tick, only its answers to fetches show that a player lacks the entries.
+  if (const auto served = served_positions_.find(source); served != served_positions_.end()) {
+    const auto [position, time] = served->second;
+    if (position < restored_release_ && time + kCatchUpTimeout > cluster_.get_time()) return false;
+  }
+  return std::max({cluster_.get_host(source).get_process_fault_end(),
+                   cluster_.get_host(node).get_process_fault_end(),
+                   cluster_.get_network().get_fault_end(source, node),
+                   behind_times_[source.value]}) +
+             duration <=
+         cluster_.get_time();
+}
+
+bool TimingChecker::can_fetch_from_voter(NodeId node, Duration duration) const {
+  return std::ranges::any_of(cluster_.get_voters(),
+                             [&](NodeId voter) { return is_steady_source(voter, node, duration); });
+}
+
+void TimingChecker::check_backfill(const ClosedTick& tick) {
+  auto behind = rig_.list_nodes(Role::kPlayer);
+  for (const auto& classified : tick.records) {
+    if (classified.verdict <= Verdict::kStandby) std::erase(behind, classified.player);
+  }
+  for (const auto voter : cluster_.get_voters()) {
+    if (!cluster_.get_host(voter).get_disk().get_synced_log().log.contains(restored_release_))
+      behind.push_back(voter);
+  }
+  for (const auto node : behind) behind_times_[node.value] = cluster_.get_time();
+  if (can_fetch_from_voter(rig_.get_sink(), kCatchUpTimeout))
+    throw Violation("the sink lacks old entries although a voter has them");
+}
+
+void TimingChecker::observe_event(NodeId node, std::string_view name) {
+  if (node != rig_.get_sink()) return;
+  if (name == "backfill_started") {
+    sink_lacks_prefix_ = true;
+    restored_release_ = read_marked_release(cluster_);
+  }
+  if (name == "log_backfilled") sink_lacks_prefix_ = false;
+}
+
+bool TimingChecker::can_obtain_release(LogPosition release, NodeId player, GlobalTime start) const {
+  const auto has_release = [&](NodeId node) {
+    auto& host = cluster_.get_host(node);
+    return host.is_running() && host.get_disk().get_synced_log().log.contains(release);
+  };
+  const auto reported = reported_positions_.find(player);
+  if (reported != reported_positions_.end() && reported->second >= release) return true;
+  const auto served = served_positions_.find(player);
+  return served == served_positions_.end() || served->second.first >= release ||
+         served->second.second < start || has_release(rig_.get_sink()) ||
+         std::ranges::any_of(cluster_.get_voters(), has_release);
+}
+
+void TimingChecker::observe_sink_start(bool has_marker) {
+  restored_release_ = {};
+  sink_lacks_prefix_ = false;
+  if (!has_marker) return;
+  const auto start = cluster_.get_time();
+  // The sink needs one player that has the time and the log from before the restart.
+  const auto is_source = [this, start, release = read_marked_release(cluster_),
+                          last_tick_time = last_tick_time_](NodeId player) {
+    return get_player_fault_end(player) + kCatchUpTimeout <= last_tick_time &&
+           can_obtain_release(release, player, start);
+  };
+  cluster_.get_scheduler().schedule_task(kCatchUpTimeout, [this, start, is_source] {
+    if (last_presentation_time_ < start &&
+        cluster_.get_host(rig_.get_sink()).get_process_fault_end() == start &&
+        std::ranges::any_of(rig_.list_nodes(Role::kPlayer), is_source)) {
+      throw Violation("the sink presented nothing within {} ms of a restart with its marker",
+                      kCatchUpTimeout / 1ms);
+    }
+  });
+}
+
+void TimingChecker::observe_message(NodeId sender, NodeId destination, const Message& message,
+                                    std::optional<GlobalTime> /*arrival*/) {
+  // Only the ticks show whether a source is behind.
+  const auto tick_interval = 2 * rig_.frame_rate.get_period();
+  if (const auto* fetch = std::get_if<FetchRequest>(&message);
+      fetch != nullptr && sink_lacks_prefix_ && destination == rig_.get_sink() &&
+      rig_.get_role(sender) == Role::kPlayer && fetch->positions.front() < restored_release_ &&
+      !can_fetch_from_voter(sender, tick_interval) &&
+      !is_steady_source(rig_.get_partner(sender), sender, tick_interval)) {
+    unserved_times_[sender.value] = cluster_.get_time();
+  }
+  if (const auto* update = std::get_if<FeedUpdate>(&message);
+      update != nullptr && rig_.get_role(sender) == Role::kPlayer) {
+    served_positions_[sender] = {update->target, cluster_.get_time()};
+  }
+  if (const auto* report = std::get_if<PlayerReport>(&message))
+    reported_positions_[sender] = std::max(report->release, report->held);
+  const auto* request = std::get_if<AppendRequest>(&message);
+  if (request == nullptr || request->term < leader_term_) return;
+  if (std::exchange(leader_term_, request->term) != request->term) append_times_.clear();
+  append_times_.try_emplace(request->slice.get_last_index(), cluster_.get_time());
+  append_times_.erase(append_times_.begin(), append_times_.upper_bound(request->commit_index));
+  if (append_times_.empty()) return;
+  check_commit_index(sender, *request);
+  const auto [index, append_time] = *append_times_.begin();
+  if (cluster_.get_time() > append_time + kCommitTimeout &&
+      get_voter_recovery_time() <= cluster_.get_time()) {
+    throw Violation("voter-{} did not commit entry {} within {} ms without a recent voter fault",
+                    sender.value, index.value, kCommitTimeout / 1ms);
+  }
+}
+
+void TimingChecker::observe_delivery(NodeId receiver, const DeliveredMessage& delivered) {
+  const auto* reply = std::get_if<AppendReply>(delivered.message.get());
+  if (reply == nullptr) return;
+  auto& [incarnation, position] = reported_syncs_[{receiver, delivered.sender}];
+  // Incarnations are unordered, so a delayed reply of an ended process looks like a restart.
+  if (std::exchange(incarnation, delivered.sender_incarnation) != delivered.sender_incarnation)
+    position = {};
+  if (reply->recovery_state == RecoveryState::kAdmitted)
+    position = std::max(position, LogPosition{reply->term, reply->durable_index});
+}
+
+void TimingChecker::check_commit_index(NodeId leader, const AppendRequest& request) const {
+  const LogPosition next{request.term, request.commit_index + 1};
+  const auto synced_count = std::ranges::count_if(cluster_.get_voters(), [&](NodeId voter) {
+    if (!cluster_.get_host(voter).get_disk().get_synced_log().log.contains(next)) return false;
+    if (voter == leader) return true;
+    const auto entry = reported_syncs_.find({leader, voter});
+    if (entry == reported_syncs_.end()) return false;
+    const auto& [incarnation, position] = entry->second;
+    return position.term == next.term && position.index >= next.index;
+  });
+  if (2 * synced_count > std::ssize(cluster_.get_voters()) && request.healthy_voters.all() &&
+      get_voter_recovery_time() <= cluster_.get_time()) {
+    throw Violation("voter-{} did not commit entry {}, which a majority has reported as synced",
+                    leader.value, next.index.value);
+  }
+}
+
+GlobalTime TimingChecker::get_voter_recovery_time() const {
+  GlobalTime end;
+  for (const auto voter : cluster_.get_voters()) {
+    auto& host = cluster_.get_host(voter);
+    end = std::max({end, host.get_process_fault_end() + kCatchUpTimeout,
+                    host.get_disk().get_fault_end() + kCatchUpTimeout});
+    for (const auto peer : cluster_.get_voters()) {
+      end = std::max(end, cluster_.get_network().get_fault_end(voter, peer) + kCatchUpTimeout);
+    }
+  }
+  return end;
+}
+
+void TimingChecker::observe_request(const Attempt& attempt) {
+  first_attempts_.try_emplace(attempt.request.request_id, attempt.id);
+  if (!cluster_.get_host(attempt.voter).is_running()) return;
+  cluster_.get_scheduler().schedule_task(kReplyTimeout, [this, &attempt] {
+    const auto fault_end = cluster_.get_host(attempt.voter).get_process_fault_end();
+    if (!attempt.reply && fault_end <= attempt.sent_at) {
+      throw Violation("voter-{} did not answer request {} within {} ms", attempt.voter.value,
+                      attempt.request.request_id, kReplyTimeout / 1ms);
+    }
+  });
+}
+
+void TimingChecker::observe_reply(const Attempt& attempt) {
+  if (cluster_.get_fault_end() + kRecoveryTimeout > attempt.sent_at) return;
+  const auto& reply = *attempt.reply;
+  if (reply.reason == RefusalReason::kRequestIdReused) return;
+  if (reply.log_index == LogIndex()) {
+    throw Violation("request {} got no final answer (reason {}) without a recent fault",
+                    attempt.request.request_id, static_cast<int>(reply.reason));
+  }
+  if (first_attempts_.at(attempt.request.request_id) == attempt.id &&
+      (std::holds_alternative<Cue>(attempt.request.command) ||
+       std::holds_alternative<TransportCommand>(attempt.request.command))) {
+    check_cue_deadline(attempt);
+  }
+}
+
+void TimingChecker::check_cue_deadline(const Attempt& attempt) const {
+  const auto& reply = *attempt.reply;
+  using enum RefusalReason;
+  // These refusals are checked against the final log.
+  if (std::ranges::count(std::array{kUnknownAsset, kUnknownCue, kEndOfList, kDuplicateGo},
+                         reply.reason) > 0)
+    return;
+  if (reply.reason == kEarlierGoRefused && overlaps_refused_command(cluster_, attempt)) return;
+  if (reply.reason == kScheduleFull && exceeds_restore_limit(attempt.request)) return;
+  const auto due_frame =
+      std::max(reply.requested_frame,
+               cluster_.get_show_frame(attempt.sent_at + kTransitAllowance) + rig_.lead_frames);
+  if (reply.status == ReplyStatus::kAcknowledged && reply.assigned_frame <= due_frame) return;
+  if (reply.reason == RefusalReason::kTooLate &&
+      due_frame > reply.requested_frame + attempt.request.max_delay_frames) {
+    return;
+  }
+  throw Violation(
+      "cue {} was due at frame {} but got status {}, reason {} and frame {} without a recent fault",
+      attempt.request.request_id, due_frame.value, static_cast<int>(reply.status),
+      static_cast<int>(reply.reason), reply.assigned_frame.value);
+}
+
+}  // namespace cuelock::sim

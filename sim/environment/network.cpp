@@ -1,0 +1,109 @@
+#include "sim/environment/network.h"
+
+namespace cuelock::sim {
+namespace {
+
+constexpr Duration kMinLatency = 20us;
+constexpr Duration kMaxLatency = 400us;
+constexpr Duration kMinFaultDelay = 200us;
+
+}  // namespace
+
+NodeList exclude_nodes(NodeList nodes, const NodeList& excluded) {
+  for (const auto node : excluded) std::erase(nodes, node);
+  return nodes;
+}
+
+Network::Network(const Scheduler& scheduler, Random& random, std::size_t node_count)
+    : scheduler_(scheduler),
+      random_(random),
+      max_latency_(random.draw_duration(kMinLatency, kMaxLatency)),
+      links_(node_count, std::vector<Link>(node_count)) {}
+
+void Network::add_fault(const NodeList& sources, const NodeList& destinations,
+                        const LinkFault& fault, Duration duration) {
+  const auto now = scheduler_.get_time();
+  fault_end_ = std::max(fault_end_, now + duration);
+  for (const auto source : sources) {
+    for (const auto destination : destinations) {
+      auto& link = links_[source.value][destination.value];
+      // A link without traffic would otherwise keep every expired fault.
+      std::erase_if(link.faults, [&](const auto& active) { return active.end <= now; });
+      link.faults.push_back({fault, now, now + duration});
+      link.fault_end = std::max(link.fault_end, now + duration);
+    }
+  }
+}
+
+void Network::add_two_way_fault(const NodeList& left, const NodeList& right, const LinkFault& fault,
+                                Duration duration) {
+  add_fault(left, right, fault, duration);
+  add_fault(right, left, fault, duration);
+}
+
+void Network::clear_faults() {
+  const auto now = scheduler_.get_time();
+  fault_end_ = std::min(fault_end_, now);
+  for (auto& outgoing_links : links_) {
+    for (auto& link : outgoing_links) {
+      link.faults.clear();
+      link.fault_end = std::min(link.fault_end, now);
+    }
+  }
+}
+
+Network::ArrivalTimes Network::route_message(NodeId source, NodeId destination,
+                                             const Message& message, GlobalTime departure) {
+  auto& link = links_[source.value][destination.value];
+  const auto latency = random_.draw_duration(kMinLatency, max_latency_);
+  auto arrival = std::max(departure + latency, link.last_arrival);
+  // A message held by a paused sender must not delay those of a process that replaces it.
+  if (departure == scheduler_.get_time()) link.last_arrival = arrival;
+  if (link.faults.empty()) return {arrival};
+
+  std::erase_if(link.faults,
+                [&](const auto& active) { return active.end <= scheduler_.get_time(); });
+  std::int64_t loss_percent = 0;
+  for (const auto& active : link.faults) loss_percent += active.fault.loss_percent;
+  const auto timely_arrival = arrival;
+  std::optional<Duration> duplicate_delay;
+  for (const auto& [fault, start, end] : link.faults) {
+    if (fault.filter && !fault.filter(message)) continue;
+    if (random_.draw_chance(fault.loss_percent)) {
+      if (loss_percent > kTolerableLossPercent)
+        link.disruption_end = std::max(link.disruption_end, timely_arrival);
+      return {};
+    }
+    arrival += fault.fixed_delay;
+    if (fault.clogged) arrival = std::max(arrival, end + latency);
+    const auto delay = random_.draw_log_uniform_duration(kMinFaultDelay, fault.max_delay);
+    if (random_.draw_chance(fault.duplicate_percent)) {
+      duplicate_delay = delay;
+    } else if (random_.draw_chance(fault.delay_percent)) {
+      arrival += delay;
+    }
+  }
+  if (arrival > timely_arrival) link.disruption_end = std::max(link.disruption_end, arrival);
+  if (duplicate_delay) return {arrival, arrival + *duplicate_delay};
+  return {arrival};
+}
+
+bool Network::is_down_since(NodeId source, NodeId destination, GlobalTime start) const {
+  return std::ranges::any_of(links_[source.value][destination.value].faults,
+                             [&](const ActiveFault& active) {
+                               return active.fault.loss_percent == 100 && !active.fault.filter &&
+                                      active.start <= start && scheduler_.get_time() < active.end;
+                             });
+}
+
+GlobalTime Network::get_fault_end(NodeId left, NodeId right) const {
+  return std::max(links_[left.value][right.value].fault_end,
+                  links_[right.value][left.value].fault_end);
+}
+
+GlobalTime Network::get_disruption_end(NodeId left, NodeId right) const {
+  return std::max(links_[left.value][right.value].disruption_end,
+                  links_[right.value][left.value].disruption_end);
+}
+
+}  // namespace cuelock::sim

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <functional>
+#include <vector>
+
+#include "model/message.h"
+#include "sim/environment/random.h"
+#include "sim/environment/scheduler.h"
+
+namespace cuelock::sim {
+
+using NodeList = std::vector<NodeId>;
+using MessagePredicate = std::function<bool(const Message&)>;
+
+/// The elements of `nodes` that are not in `excluded`.
+[[nodiscard]] NodeList exclude_nodes(NodeList nodes, const NodeList& excluded);
+
+/// What happens to the messages on a directed link.
+struct LinkFault {
+  std::int64_t loss_percent = 0;
+  std::int64_t duplicate_percent = 0;
+  /// This share of the messages, and every duplicate, is delayed by up to `max_delay`.
+  std::int64_t delay_percent = 0;
+  Duration max_delay = 1ms;
+  /// Added to every message.
+  Duration fixed_delay{};
+  /// Messages queue until the fault ends.
+  bool clogged = false;
+  /// If set, the fault affects only the messages that match.
+  MessagePredicate filter;
+};
+
+/// Three blank ticks in a row need 12 lost records or requests; at this rate the odds are 1 in 3e9.
+inline constexpr std::int64_t kTolerableLossPercent = 10;
+
+inline const LinkFault kLinkDown{.loss_percent = 100};
+
+/// Decides whether and when each message arrives. Faults may overlap, and end by themselves.
+class Network {
+ public:
+  using ArrivalTimes = boost::container::static_vector<GlobalTime, 2>;
+
+  Network(const Scheduler& scheduler, Random& random, std::size_t node_count);
+
+  /// Applies `fault` to every link from one of `sources` to one of `destinations`.
+  void add_fault(const NodeList& sources, const NodeList& destinations, const LinkFault& fault,
+                 Duration duration = kForever);
+  void add_two_way_fault(const NodeList& left, const NodeList& right, const LinkFault& fault,
+                         Duration duration = kForever);
+  /// Messages that are already delayed keep their arrival times.
+  void clear_faults();
+
+  /// No element if the message is lost, and two if it is duplicated.
+  [[nodiscard]] ArrivalTimes route_message(NodeId source, NodeId destination,
+                                           const Message& message, GlobalTime departure);
+
+  /// True if the link has dropped every message from `start` until now.
+  [[nodiscard]] bool is_down_since(NodeId source, NodeId destination, GlobalTime start) const;
+  /// The end of the last fault between two nodes. It may be in the future.
+  [[nodiscard]] GlobalTime get_fault_end(NodeId left, NodeId right) const;
+  /// When a message between two nodes was last really dropped or, if delayed, arrived. It ignores
+  /// drops on a link that loses at most kTolerableLossPercent.
+  [[nodiscard]] GlobalTime get_disruption_end(NodeId left, NodeId right) const;
+  /// The end of the last fault on any link.
+  [[nodiscard]] GlobalTime get_fault_end() const { return fault_end_; }
+
+ private:
+  struct ActiveFault {
+    LinkFault fault;
+    GlobalTime start;
+    GlobalTime end;
+  };
+
+  struct Link {
+    std::vector<ActiveFault> faults;
+    GlobalTime fault_end;
+    GlobalTime disruption_end;
+    /// A link without a fault delivers in FIFO order.
+    GlobalTime last_arrival;
+  };
+
+  const Scheduler& scheduler_;
+  Random& random_;
+  Duration max_latency_;
+  std::vector<std::vector<Link>> links_;  ///< Indexed by source, then destination.
+  GlobalTime fault_end_;
+};
+
+}  // namespace cuelock::sim

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+
+#include "clock/clock_follower.h"
+#include "feed/feed_follower.h"
+#include "model/devices.h"
+#include "timeline/timeline.h"
+
+namespace cuelock {
+
+/// A playback server for one surface. It never knows or decides whether it is on air: it renders
+/// every frame and sends the record with the epoch that the sink's last fence update allows.
+class Player final : public Node {
+ public:
+  /// Each frame is rendered `render_offset` after its render start, at most half a render window.
+  Player(NodeContext& context, MediaSource& media, Renderer& renderer, Duration render_offset = {},
+         MarkerStore* marker_store = nullptr);
+
+  void receive_message(const Origin& origin, const Message& message) override;
+  void poll() override;
+
+  [[nodiscard]] std::optional<Duration> get_clock_error() const { return clock_.get_error(); }
+
+ private:
+  void handle_update(const Origin& origin, const FeedUpdate& update);
+  void validate_release();
+  void adopt_release(LogPosition release);
+  void check_overdue_release(ShowFrame frame);
+  void render_frame(ShowFrame frame);
+  void report_media(MediaVersion version);
+  void report_progress(ShowFrame frame);
+  /// Also starts loading the media of upcoming cues.
+  [[nodiscard]] LogPosition find_held_position(ShowFrame frame);
+  /// Lowers `held_index` while a slow disk loads the frames that follow a cue's first ones.
+  [[nodiscard]] LogIndex limit_held_index(LogIndex held_index);
+
+  NodeContext& context_;
+  MediaSource& media_;
+  Renderer& renderer_;
+  Duration render_offset_;
+  ClockFollower clock_;
+  FeedFollower feed_;
+  const Log& log_;
+  Timeline timeline_;
+
+  /// The highest release that the log has, and the highest that any node has announced.
+  LogPosition release_;
+  LogPosition announced_release_;
+  /// Set once those two have been equal. Until then a record could only be a mismatch.
+  bool caught_up_ = false;
+  ShowFrame compacted_frame_;
+
+  /// The media that upcoming cues still lack, and the log and frame from which it was derived.
+  std::vector<MediaNeed> media_needs_;
+  std::pair<LogPosition, ShowFrame> media_needs_key_;
+  /// The frames after those.
+  std::vector<MediaPosition> following_frames_;
+  /// The last entry before a cue that waits for media, and the start of that wait.
+  std::optional<std::pair<LogIndex, LocalTime>> media_wait_;
+
+  /// Set while this player has no manifest of the active version. It then sends no records.
+  std::optional<MediaVersion> missing_version_;
+  LocalTime next_media_report_time_ = kDistantPast;
+
+  Fence fence_;
+  std::optional<FrameRecord> record_;
+  bool record_due_ = false;
+  /// The frame of `record_` when the last message of the sink arrived.
+  ShowFrame sink_message_frame_;
+  PlayerReport sent_report_;
+  /// Urgent from an urgent update until everything in it is held.
+  Delivery report_delivery_ = Delivery::kUrgent;
+  LocalTime next_report_time_ = kDistantPast;
+};
+
+}  // namespace cuelock

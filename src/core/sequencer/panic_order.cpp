@@ -1,0 +1,49 @@
+#include "sequencer/panic_order.h"
+
+#include <algorithm>
+
+namespace cuelock {
+namespace {
+
+/// A panic that reaches the leader within this time always runs.
+constexpr Duration kMaxPanicDelay = 100ms;
+
+}  // namespace
+
+bool is_ended_by_panic(const Request& request) {
+  const auto has_effect = [&](const std::vector<Action>& actions) {
+    return (!actions.empty() && !request.is_immediate()) ||
+           std::ranges::count(actions, ActionType::kPlay, &Action::type) > 0;
+  };
+  if (const auto* cue = std::get_if<Cue>(&request.command)) return has_effect(cue->actions);
+  const auto* command = std::get_if<TransportCommand>(&request.command);
+  return command != nullptr && !has_verb(request, is_panic) &&
+         std::ranges::any_of(command->operations, [&](const TransportOperation& operation) {
+           return fires_cue(operation.verb) || operation.verb == TransportVerb::kArmChase ||
+                  operation.verb == TransportVerb::kStartPerformance ||
+                  has_effect(operation.actions);
+         });
+}
+
+RefusalReason check_panic_order(const StampedRequest& stamped, const ForwardedRequests& source,
+                                const StampInputs& inputs) {
+  const auto& state_machine = inputs.state_machine.get_state();
+  // The clocks of two voters can be on different sides of a frame boundary.
+  const auto latest_frame = stamped.received_frame + 1;
+  const auto& frame_rate = inputs.rig.frame_rate;
+  if (latest_frame < frame_rate.get_frame_at(inputs.now - kMaxPanicDelay) &&
+      has_verb(stamped.request, is_panic) &&
+      latest_frame <
+          std::max(state_machine.last_playback_frame,
+                   inputs.state_machine.get_played_go_frame(frame_rate.get_frame_at(inputs.now))))
+    return RefusalReason::kPanicSuperseded;
+  const auto [panic_frame, forward_id] = state_machine.stamped_panic;
+  // One voter's order stands, because a stalled panic gets a later frame than the GO behind it.
+  const bool follows_on_same_voter =
+      forward_id - source.sender.value <= static_cast<std::uint64_t>(source.last_sequence);
+  return latest_frame < panic_frame && !follows_on_same_voter && is_ended_by_panic(stamped.request)
+             ? RefusalReason::kCancelledByPanic
+             : RefusalReason::kNone;
+}
+
+}  // namespace cuelock

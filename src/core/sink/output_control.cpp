@@ -1,0 +1,113 @@
+#include "sink/output_control.h"
+
+namespace cuelock {
+namespace {
+
+/// A failing disk must not block the commands that a voter has queued behind this one.
+constexpr Duration kSyncTimeout = 100ms;
+
+/// Whether `write` is the mute with which an era begins, and no sink of another era has kept it.
+bool is_era_start(const RegisterWrite& write) {
+  return write.is_restart() && write.version.time == ShowTime::min();
+}
+
+}  // namespace
+
+RefusalReason OutputControl::submit_command(SinkVerb verb, NodeId player, Arrival arrival) {
+  if (!clock_.is_running() && verb != SinkVerb::kTakeOver) {
+    std::erase_if(unversioned_commands_, [&](const UnversionedCommand& command) {
+      return command.verb == verb && command.player == player;
+    });
+    unversioned_commands_.push_back({verb, player, arrival});
+  }
+  return execute_command(
+      {verb, player, writer_.make_writes(verb, player, arrival, get_current_version())});
+}
+
+SinkCommandReply OutputControl::receive_command(Incarnation sender, const SinkCommand& command) {
+  auto& reply = last_replies_[sender];
+  if (command.sequence > reply.sequence)
+    reply = {sender, command.sequence, execute_command(command)};
+  return reply;
+}
+
+RefusalReason OutputControl::execute_command(const SinkCommand& command) {
+  const auto& write = command.writes.at(0);
+  const auto is_in_effect = [&] {
+    return store_.get_registers().get_write(write.target).is_set() == write.is_set();
+  };
+  if (command.verb == SinkVerb::kTakeOver) {
+    if (!switcher_.request_takeover(command.player)) return RefusalReason::kNoStandby;
+    if (is_in_effect()) return RefusalReason::kNone;
+  }
+  merge_writes(command.writes);
+  if (command.verb == SinkVerb::kRestore && !clock_.is_running()) has_early_restore_ = true;
+  return is_in_effect() ? RefusalReason::kNone : RefusalReason::kSuperseded;
+}
+
+void OutputControl::receive_update(NodeId voter, const RegisterUpdate& update) {
+  merge_writes(update.writes);
+  merged_voters_.set(voter.value);
+  if (auto writes = store_.get_registers().list_writes(); writes != update.writes)
+    context_.send_message(voter, RegisterUpdate{std::move(writes)});
+}
+
+void OutputControl::merge_writes(std::span<const RegisterWrite> writes) {
+  const auto previous_mute = store_.get_mute();
+  auto changes = store_.merge_writes(writes);
+  if (auto mute = store_.get_registers().get_write(context_.id); is_mute_of_lost_era(mute)) {
+    // The outputs of this era are black from now on, so a new host must keep the mute.
+    mute.version = mute.version.add_duration(1ns);
+    std::ranges::copy(store_.merge_writes({&mute, 1}), std::back_inserter(changes));
+  }
+  if (changes.empty()) return;
+  if (store_.get_mute() != previous_mute)
+    context_.record_event(store_.get_mute() == MuteState::kOff ? "restored" : "muted");
+  switcher_.update_drains();
+  sync_deadline_ = context_.now + kSyncTimeout;
+  context_.multicast_message(context_.rig.list_nodes(Role::kVoter),
+                             RegisterUpdate{std::move(changes)});
+}
+
+bool OutputControl::is_mute_of_lost_era(const RegisterWrite& mute) const {
+  const auto& bound = clock_.get_bound();
+  return clock_.is_running() && is_era_start(mute) &&
+         mute.version.sink_generation == bound.sink_generation && mute.version.era > bound.era;
+}
+
+void OutputControl::observe_clock_start() {
+  // An era after the first follows a restart of the whole rig, and is muted until its first
+  // command.
+  const auto& bound = clock_.get_bound();
+  const bool is_restored =
+      std::exchange(has_early_restore_, false) && store_.get_mute() == MuteState::kOff;
+  const auto value =
+      bound.era == ShowTime() || is_restored ? MuteState::kOff : MuteState::kAfterRestart;
+  // A later process repeats this write without the restore, which must therefore be above it.
+  const auto version =
+      RegisterVersion{bound.sink_generation, bound.era}.add_duration(is_restored ? 1ns : 0ns);
+  // The registers can outlive a later era that no clock has kept. The commands since then have
+  // versions of that era, and a new host must not undo them by repeating the write. It does end the
+  // mere mute of such an era, which its predecessor may have started after the replacement.
+  const bool is_new_era = get_current_version().time == bound.era;
+  const auto is_later_command = [&](const RegisterWrite& write) {
+    return write.target == context_.id && write.version.era > bound.era && !is_era_start(write);
+  };
+  if (is_new_era || std::ranges::none_of(store_.get_registers().list_writes(), is_later_command))
+    merge_writes(std::array{RegisterWrite{context_.id, version, value, context_.id}});
+  for (const auto& [verb, player, arrival] : std::exchange(unversioned_commands_, {}))
+    merge_writes(writer_.make_writes(verb, player, arrival, get_current_version()));
+}
+
+bool OutputControl::is_sync_pending() {
+  if (store_.is_hard_state_durable()) sync_deadline_ = kDistantPast;
+  return !context_.check_deadline(sync_deadline_);
+}
+
+RegisterVersion OutputControl::get_current_version() const {
+  if (!clock_.is_running()) return {};
+  const auto& bound = clock_.get_bound();
+  return {bound.sink_generation, bound.era, clock_.to_show_time(context_.now)};
+}
+
+}  // namespace cuelock

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "clock/reference_clock.h"
+#include "model/register_writer.h"
+#include "sink/sink_store.h"
+#include "sink/switcher.h"
+
+namespace cuelock {
+
+/// Executes the commands that bypass the log, and keeps the sink's copy of the output registers.
+class OutputControl {
+ public:
+  OutputControl(NodeContext& context, SinkStore& store, const ReferenceClock& clock,
+                Switcher& switcher)
+      : context_(context), store_(store), clock_(clock), switcher_(switcher) {}
+
+  /// For a command that a client has sent to the sink itself.
+  [[nodiscard]] RefusalReason submit_command(SinkVerb verb, NodeId player, Arrival arrival);
+  /// For a voter's command. A repeated one gets the same reply and is not executed again.
+  [[nodiscard]] SinkCommandReply receive_command(Incarnation sender, const SinkCommand& command);
+  void receive_update(NodeId voter, const RegisterUpdate& update);
+  /// Must precede the first tick of the process and of each era.
+  void observe_clock_start();
+
+  [[nodiscard]] bool has_merged_copy(NodeId voter) const { return merged_voters_[voter.value]; }
+  /// Whether a restart could still undo the last command. A failing disk delays it only briefly.
+  [[nodiscard]] bool is_sync_pending();
+
+ private:
+  struct UnversionedCommand {
+    SinkVerb verb;
+    NodeId player;
+    Arrival arrival;
+  };
+
+  RefusalReason execute_command(const SinkCommand& command);
+  void merge_writes(std::span<const RegisterWrite> writes);
+  /// Whether an earlier process of this host began a later era than the running one with `mute`.
+  [[nodiscard]] bool is_mute_of_lost_era(const RegisterWrite& mute) const;
+  [[nodiscard]] RegisterVersion get_current_version() const;
+
+  NodeContext& context_;
+  SinkStore& store_;
+  const ReferenceClock& clock_;
+  Switcher& switcher_;
+  RegisterWriter writer_{context_, store_.get_registers()};
+  /// The commands from before the clock started. The write of each follows every
+  /// known one, and is repeated with its show time as soon as that is known.
+  std::vector<UnversionedCommand> unversioned_commands_;
+  std::map<Incarnation, SinkCommandReply> last_replies_;
+  /// A restore has arrived before the clock started. Its version may be of the previous era.
+  bool has_early_restore_ = false;
+  VoterSet merged_voters_;
+  LocalTime sync_deadline_ = kDistantPast;
+};
+
+}  // namespace cuelock

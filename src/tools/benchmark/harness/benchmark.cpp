@@ -1,0 +1,188 @@
+#include "benchmark/harness/benchmark.h"
+
+#include <algorithm>
+
+#include "verify/checks/stall_index.h"
+#include "verify/recording/evidence_files.h"
+#include "verify/recording/recording.h"
+
+namespace cuelock {
+namespace {
+
+constexpr LoadPattern kWarmUpLoad{.burst_count = 30, .burst_interval = 10ms};
+constexpr Duration kMaxClockOffset = 1000h;
+
+std::vector<Duration> draw_clock_offsets(const Rig& rig, const BenchmarkOptions& options) {
+  std::vector<Duration> offsets(rig.get_node_count());
+  if (!options.clock_offsets) return offsets;
+  std::mt19937_64 generator(options.seed);
+  std::uniform_int_distribution<Duration::rep> distribution(1, kMaxClockOffset.count());
+  std::ranges::generate(offsets, [&] { return Duration(distribution(generator)); });
+  return offsets;
+}
+
+}  // namespace
+
+Benchmark::Benchmark(ClusterConfig config, BenchmarkOptions options,
+                     const TerminationSignal& termination, ProgressDisplay& progress)
+    : options_(std::move(options)),
+      progress_(progress),
+      clock_offsets_(draw_clock_offsets(config.rig, options_)),
+      cluster_(std::move(config), {.clock_offsets = clock_offsets_}, termination, progress,
+               [this] { return load_generator_.count_acknowledgements(); }),
+      workload_(get_rig(), options_.seed),
+      load_generator_(get_config(), options_.console_count) {}
+
+void Benchmark::start_show() {
+  cluster_.start_all_nodes();
+  cluster_.wait_until_healthy();
+  reconnect_consoles();
+  start_load(kWarmUpLoad);
+  for (const auto& attempt : wait_for_replies()) exclude_from_statistics(attempt.request);
+  initial_status_ = cluster_.wait_until_healthy();
+  cluster_.reset_cpu_meters();
+}
+
+BenchmarkResult Benchmark::finish_show(const TickObserver& tick_observer,
+                                       const RequestObserver& request_observer) {
+  ShowFrame last_cue_frame;
+  for (const auto& attempt : wait_for_replies()) {
+    last_cue_frame =
+        std::max(last_cue_frame, get_acknowledged_frame(attempt).value_or(ShowFrame()));
+  }
+  auto status = cluster_.wait_until_healthy();
+  while (status.show_frame <= last_cue_frame + 1) {
+    cluster_.sleep_for(SupervisedCluster::kPollInterval);
+    status = cluster_.wait_until_healthy();
+  }
+  const auto player_peak_rss_kb = read_player_peak_rss_kb(cluster_);
+  progress_.print_event("Stopping the cluster and verifying every recorded frame");
+  cluster_.stop_all_nodes();
+
+  for (const auto& [start, end] : stall_probe_.list_stalls()) stalls_.emplace_back(start, end);
+  write_evidence_files();
+  const auto sink_offset = clock_offsets_.at(get_rig().get_sink().value);
+  const auto observe_tick = [&](const ClosedTick& tick) {
+    auto& summary = ticks_[tick.tick] = summarize_tick(tick, get_rig());
+    summary.nominal_start -= sink_offset;
+    evidence_.observe_tick(tick.presented_at - sink_offset, tick.records);
+    if (tick_observer) tick_observer(tick);
+  };
+  const auto report = unwrap_result(verify_recording(
+      get_config(), {.observe_tick = observe_tick, .observe_request = request_observer}));
+  const auto term_starts = status.term == initial_status_.term
+                               ? std::vector<LogPosition>()
+                               : read_term_starts(get_config(), initial_status_.release_index);
+  return {
+      .report = report,
+      .strict = options_.strict,
+      .missing_evidence = evidence_.list_missing(report),
+      .cues = compute_cue_statistics(history_.attempts, excluded_ids_, ticks_, get_rig()),
+      .election_count = status.term - initial_status_.term,
+      .spurious_election_costs =
+          list_spurious_election_costs(term_starts, faults_, history_.attempts, ticks_, get_rig()),
+      .duration = (status.show_frame.value() - initial_status_.show_frame.value()) *
+                  get_rig().frame_rate.get_period(),
+      .stall_duration = verify::StallIndex(stalls_).measure_overlap({kDistantPast, kDistantFuture}),
+      .real_time_priority = stall_probe_.has_real_time_priority(),
+      .player_peak_rss_kb = player_peak_rss_kb,
+      .player_cpu_share = read_player_cpu_share(cluster_),
+      .leader_cpu_share = cluster_.get_leader_cpu_share(),
+      .sink_cpu_share = cluster_.get_sink_cpu_share()};
+}
+
+CueStatistics Benchmark::compute_statistics(const AttemptPredicate& predicate) const {
+  std::vector<ClientAttempt> attempts;
+  std::ranges::copy_if(history_.attempts, std::back_inserter(attempts), predicate);
+  return compute_cue_statistics(attempts, excluded_ids_, ticks_, get_rig());
+}
+
+TimeInterval Benchmark::start_load(const LoadPattern& pattern) {
+  return start_submissions(plan_load(pattern, get_rig().frame_rate.get_period(), workload_));
+}
+
+TimeInterval Benchmark::start_submissions(std::vector<Submission> submissions) {
+  const auto first_offset = submissions.at(0).offset;
+  const auto last_offset = submissions.back().offset;
+  const auto start = load_generator_.start_load(std::move(submissions));
+  return {.start = start + first_offset, .end = start + last_offset};
+}
+
+std::size_t Benchmark::run_unrecorded_load(const LoadPattern& pattern) {
+  const auto interval = start_load(pattern);
+  return std::ranges::count_if(
+      remove_attempts([&](const auto& attempt) { return interval.contains(attempt.intended_at); }),
+      [](const auto& attempt) { return get_acknowledged_frame(attempt).has_value(); });
+}
+
+std::vector<ClientAttempt> Benchmark::remove_attempts(const AttemptPredicate& predicate) {
+  wait_for_replies();
+  const auto tail = std::ranges::partition(history_.attempts, std::not_fn(predicate));
+  std::vector<ClientAttempt> removed(std::move_iterator(tail.begin()),
+                                     std::move_iterator(tail.end()));
+  history_.attempts.erase(tail.begin(), tail.end());
+  history_.complete = history_.complete && removed.empty();
+  return removed;
+}
+
+const std::vector<ClientAttempt>& Benchmark::wait_for_replies() {
+  while (!load_generator_.is_idle()) cluster_.sleep_for(SupervisedCluster::kPollInterval);
+  std::ranges::move(load_generator_.take_attempts(), std::back_inserter(history_.attempts));
+  return history_.attempts;
+}
+
+ShowFrame Benchmark::submit_cue(const Request& cue) {
+  // A host stall can leave a cue refused or unconfirmed. An operator would then fire it again.
+  constexpr int kMaxRequestCount = 5;
+  auto request = cue;
+  for (int count = 1; count <= kMaxRequestCount; ++count) {
+    start_submissions({{.cues = {request}}});
+    for (const auto& attempt : wait_for_replies()) {
+      const auto frame = get_acknowledged_frame(attempt);
+      if (frame && attempt.request.request_id == request.request_id) return *frame;
+    }
+    request.request_id = fmt::format("{}-repeat-{}", cue.request_id, count);
+  }
+  throw std::runtime_error(fmt::format("{} was not acknowledged", cue.request_id));
+}
+
+void Benchmark::reconnect_consoles(const std::vector<NodeId>& voters) {
+  load_generator_.open_connections(options_.burst_size, voters);
+  wait_for_replies();
+}
+
+ClusterStatus Benchmark::expect_election(Term previous_term) {
+  auto status = cluster_.wait_until_healthy();
+  if (status.term <= previous_term) {
+    evidence_.report_missing(
+        fmt::format("an election after the fault in term {}", previous_term.value));
+  }
+  return status;
+}
+
+SurfaceId Benchmark::draw_fault_surface() {
+  const auto surface = workload_.draw_surface();
+  if (surface != exempt_surface_) return surface;
+  return SurfaceId((surface.value + 1) % get_rig().surfaces.size());
+}
+
+void Benchmark::shift_evidence_times(Duration offset) {
+  const auto shift_times = [=](auto&... times) { ((times += offset), ...); };
+  for (auto& attempt : history_.attempts) {
+    shift_times(attempt.intended_at, attempt.sent_at, attempt.replied_at);
+  }
+  for (auto& [voters, interval] : history_.cut_offs) shift_times(interval.start, interval.end);
+  for (auto& stall : stalls_) shift_times(stall.start, stall.end);
+}
+
+/// The files hold readings of the sink's clock. A history can be too large to convert in a copy.
+void Benchmark::write_evidence_files() {
+  const auto sink_offset = clock_offsets_.at(get_rig().get_sink().value);
+  const auto& directory = get_config().directory;
+  shift_evidence_times(sink_offset);
+  write_history_file(directory / kHistoryFileName, history_, get_rig());
+  write_stalls_file(directory / kStallsFileName, stalls_);
+  shift_evidence_times(-sink_offset);
+}
+
+}  // namespace cuelock

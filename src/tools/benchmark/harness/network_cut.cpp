@@ -1,0 +1,92 @@
+#include "benchmark/harness/network_cut.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <net/if.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+
+#include "base/invariant.h"
+#include "system/files.h"
+#include "system/system_call.h"
+
+namespace cuelock {
+namespace {
+
+using Pipe = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+/// Guards the host's own firewall.
+bool has_private_network = false;
+
+void write_process_file(const std::string& name, std::string_view text) {
+  const auto file = open_file("/proc/self/" + name, O_WRONLY);
+  check_system_call(::write(file.get(), text.data(), text.size()), name);
+}
+
+/// nft keeps the capabilities of the namespace only as its root user.
+void become_namespace_root() {
+  const auto user_map = fmt::format("0 {} 1", ::geteuid());
+  const auto group_map = fmt::format("0 {} 1", ::getegid());
+  check_system_call(::unshare(CLONE_NEWUSER), "cannot create a user namespace");
+  write_process_file("setgroups", "deny");
+  write_process_file("uid_map", user_map);
+  write_process_file("gid_map", group_map);
+}
+
+Pipe start_nft() {
+  CUELOCK_INVARIANT(has_private_network);
+  Pipe input(::popen("exec /usr/sbin/nft -f -", "we"), ::pclose);
+  check_system_call(input ? 0 : -1, "cannot start nft");
+  return input;
+}
+
+void run_nft_script(Pipe input, const std::string& script) {
+  if (std::fputs(script.c_str(), input.get()) < 0 || ::pclose(input.release()) != 0) {
+    throw std::runtime_error("/usr/sbin/nft failed; this scenario needs a kernel with nftables");
+  }
+}
+
+}  // namespace
+
+void enter_private_network() {
+  check_system_call(::access("/usr/sbin/nft", X_OK),
+                    "this scenario needs /usr/sbin/nft from the package nftables");
+  if (::geteuid() != 0) become_namespace_root();
+  check_system_call(::unshare(CLONE_NEWNET), "cannot create a network namespace");
+  const FileDescriptor socket(check_system_call(::socket(AF_INET, SOCK_DGRAM, 0), "socket"));
+  ifreq request{.ifr_ifrn = {"lo"}, .ifr_ifru = {.ifru_flags = IFF_UP}};
+  check_system_call(::ioctl(socket.get(), SIOCSIFFLAGS, &request), "cannot enable interface lo");
+  has_private_network = true;
+  // Fails now, and not at the first cut, if the kernel lacks nftables.
+  run_nft_script(start_nft(), "add table ip cut\n");
+  NetworkCut::end_cut();
+}
+
+NetworkCut::NetworkCut(const ClusterConfig& config, VoterSet voters) : nft_input_(start_nft()) {
+  std::vector<std::string> cut_hosts;
+  std::vector<std::string> other_hosts;
+  for (const auto& node : config.nodes) {
+    const bool is_cut = node.role == Role::kVoter && voters.test(node.id.value);
+    (is_cut ? cut_hosts : other_hosts).push_back(node.host);
+  }
+  // A drop on input gives the sender no error, as on a real network.
+  rules_ = fmt::format(R"(table ip cut {{
+    chain input {{
+      type filter hook input priority raw
+      ip saddr {{ {0} }} ip daddr {{ {1} }} drop
+      ip daddr {{ {0} }} ip saddr {{ {1} }} drop
+    }}
+  }}
+)",
+                       fmt::join(cut_hosts, ","), fmt::join(other_hosts, ","));
+}
+
+void NetworkCut::start_cut() {
+  run_nft_script(std::move(nft_input_), rules_);
+}
+
+void NetworkCut::end_cut() {
+  run_nft_script(start_nft(), "delete table ip cut\n");
+}
+
+}  // namespace cuelock

@@ -1,0 +1,149 @@
+#include "benchmark/harness/supervised_cluster.h"
+
+#include <algorithm>
+
+#include "benchmark/interruption.h"
+#include "runtime/scheduling.h"
+#include "system/clock.h"
+
+namespace cuelock {
+namespace {
+
+constexpr Duration kMinHealthTimeout = 30s;
+constexpr Duration kHealthTimeoutPerSurface = 200ms;
+/// A record is sent one tick early and stays in the status for one tick; the rest is margin.
+constexpr int kRecordExpiryTicks = 6;
+
+std::size_t count_standbys(const ClusterStatus& status) {
+  return std::ranges::count_if(
+      status.surfaces, [](const auto& surface) { return surface.on_air && surface.standby; });
+}
+
+}  // namespace
+
+SupervisedCluster::SupervisedCluster(ClusterConfig config, LocalClusterOptions options,
+                                     const TerminationSignal& termination,
+                                     ProgressDisplay& progress,
+                                     std::function<std::size_t()> count_acknowledgements)
+    : LocalCluster(std::move(config), std::move(options)),
+      termination_(termination),
+      progress_(progress),
+      count_acknowledgements_(std::move(count_acknowledgements)) {}
+
+SupervisedCluster::~SupervisedCluster() {
+  stop_all_nodes();
+  remove_markers();
+}
+
+void SupervisedCluster::sleep_until(LocalTime deadline) {
+  while (read_slewed_clock() < deadline) {
+    poll_cluster();
+    if (termination_.wait_for(std::min(deadline - read_slewed_clock(), kPollInterval))) {
+      throw BenchmarkInterrupted();
+    }
+  }
+}
+
+void SupervisedCluster::sleep_for(Duration duration) {
+  sleep_until(read_slewed_clock() + duration);
+}
+
+ClusterStatus SupervisedCluster::wait_until_healthy() {
+  const auto timeout =
+      kMinHealthTimeout + (std::ssize(get_rig().surfaces) * kHealthTimeoutPerSurface);
+  const auto deadline = read_slewed_clock() + timeout;
+  auto status = check_health();
+  for (; !status; status = check_health()) {
+    if (read_slewed_clock() > deadline) {
+      throw std::runtime_error(fmt::format("the cluster is not healthy after {} s: {}",
+                                           timeout / 1s, status.error().message));
+    }
+    sleep_for(kPollInterval);
+  }
+  leader_ = status->leader.value();
+  return *status;
+}
+
+ClusterStatus SupervisedCluster::fetch_sink_status() const {
+  return unwrap_result(client_.fetch_status(get_rig().get_sink()));
+}
+
+MediaStatus SupervisedCluster::fetch_media_status(NodeId player) const {
+  const auto players = fetch_sink_status().players;
+  const auto found = std::ranges::find(players, player, &PlayerMedia::player);
+  return found == players.end() ? MediaStatus() : found->status;
+}
+
+std::vector<NodeId> SupervisedCluster::fetch_standbys() {
+  auto status = fetch_sink_status();
+  if (count_standbys(status) < status.surfaces.size()) status = wait_until_healthy();
+  std::vector<NodeId> standbys(status.surfaces.size());
+  std::ranges::transform(status.surfaces, standbys.begin(),
+                         [](const auto& surface) { return surface.standby.value(); });
+  return standbys;
+}
+
+void SupervisedCluster::kill_node_at(NodeId node, LocalTime time) {
+  set_thread_priority(Priority::kSink);
+  sleep_until(time);
+  kill_node(node);
+  set_thread_priority(Priority::kNormal);
+}
+
+void SupervisedCluster::kill_player(NodeId player) {
+  kill_node(player);
+  sleep_for(kRecordExpiryTicks * get_rig().frame_rate.get_period());
+}
+
+void SupervisedCluster::clear_data_directory(NodeId node) const {
+  const auto& data_directory = get_config().get_node(node).data_directory;
+  for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
+    std::filesystem::remove_all(entry);
+  }
+}
+
+void SupervisedCluster::poll_cluster() {
+  if (const auto exits = reap_exited_nodes(); !exits.empty()) {
+    const auto& [node, description] = exits.front();
+    throw std::runtime_error(fmt::format("{} {}; see {}", get_rig().get_node_name(node),
+                                         description, get_log_path(node).string()));
+  }
+  leader_cpu_.sample_process(get_pid(leader_));
+  sink_cpu_.sample_process(get_pid(get_rig().get_sink()));
+  if (progress_.is_status_due()) print_status();
+}
+
+void SupervisedCluster::print_status() {
+  const auto status = client_.fetch_status(get_rig().get_sink());
+  if (!status || !status->show_frame) return;
+  progress_.print_status(fmt::format(
+      "frame {}, leader {}, {}/{} standbys, {} acknowledgements", status->show_frame->value,
+      status->leader ? get_rig().get_node_name(*status->leader) : "none", count_standbys(*status),
+      status->surfaces.size(), count_acknowledgements_()));
+}
+
+Result<ClusterStatus> SupervisedCluster::check_health() const {
+  const auto& rig = get_rig();
+  std::vector<ClusterStatus> statuses;
+  for (NodeId node; node <= rig.get_sink(); ++node) {
+    auto status = client_.fetch_status(node);
+    if (!status) return tl::unexpected(status.error());
+    const auto voter_count = status->healthy_voters.count();
+    const auto standby_count = count_standbys(*status);
+    if (!status->ready || !status->leader || voter_count < rig.voter_count ||
+        standby_count < rig.surfaces.size()) {
+      return make_error("{} reports ready={}, {} healthy voters and {} standbys",
+                        rig.get_node_name(node), status->ready, voter_count, standby_count);
+    }
+    // A leader that has just resumed can still report its old term.
+    if (node != rig.get_sink() && !statuses.empty() && status->term != statuses.front().term) {
+      return make_error("the voters report different terms");
+    }
+    statuses.push_back(*std::move(status));
+  }
+  statuses.back().leader = statuses.front().leader;
+  statuses.back().term = statuses.front().term;
+  return statuses.back();
+}
+
+}  // namespace cuelock

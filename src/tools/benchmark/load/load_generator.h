@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "benchmark/load/schedule.h"
+#include "config/cluster_config.h"
+#include "verify/evidence.h"
+
+namespace cuelock {
+
+class Console;
+
+/// An open-loop HTTP client: a submission leaves at its intended time, however many earlier ones
+/// are unanswered. Each console is one thread; the consoles are spread over the voters. All times
+/// are readings of this process's monotonic clock.
+class LoadGenerator {
+ public:
+  /// `config` must outlive the generator.
+  LoadGenerator(const ClusterConfig& config, std::size_t console_count);
+  ~LoadGenerator();
+
+  /// Assigns the consoles to `voters` in turn, and starts to open enough connections for
+  /// `request_count` concurrent requests.
+  void open_connections(std::size_t request_count, const std::vector<NodeId>& voters);
+
+  /// Serialises `submissions` and assigns them to the consoles in turn. Returns the time to which
+  /// their offsets refer, which is a few milliseconds in the future.
+  LocalTime start_load(std::vector<Submission> submissions);
+
+  /// Whether no submission or connection attempt is pending. Throws std::runtime_error if a console
+  /// has received a response that is not a reply to a cue.
+  [[nodiscard]] bool is_idle() const;
+  /// Requires `is_idle()`. Returns the attempts since the last call.
+  [[nodiscard]] std::vector<ClientAttempt> take_attempts();
+  [[nodiscard]] std::size_t count_acknowledgements() const;
+
+ private:
+  std::vector<std::unique_ptr<Console>> consoles_;
+  std::size_t submission_count_ = 0;
+};
+
+}  // namespace cuelock

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "benchmark/load/workload.h"
+
+namespace cuelock {
+
+inline constexpr Duration kBurstInterval = 250ms;
+
+[[nodiscard]] inline std::string get_console_name(std::size_t console_index) {
+  return "console-" + std::to_string(console_index);
+}
+
+/// One HTTP request, with its retries.
+struct Submission {
+  /// The intended send time, from the start of its load.
+  Duration offset{};
+  /// More than one cue is sent as an array.
+  std::vector<Request> cues;
+  /// Overrides the console's current voter for the first attempt.
+  std::optional<NodeId> first_voter;
+  /// By default the consoles take submissions in turn.
+  std::optional<std::size_t> console_index;
+  bool allows_retry = true;
+};
+
+/// A stream of single cues is a pattern with a `burst_size` of 1.
+struct LoadPattern {
+  std::size_t burst_count = 1;
+  std::size_t burst_size = 1;
+  Duration burst_interval{};
+  /// The time between the cues of one burst, unless they are sent as an array.
+  Duration cue_interval{};
+  bool as_array = false;
+};
+
+/// `count` equidistant offsets from 0 whose phases divide `period` into `count` equal parts. Their
+/// distance is the smallest one of at least `min_interval` with that property. A cue's time budget
+/// depends on its tick phase, so an interval that is a multiple of `period` would bias the results.
+[[nodiscard]] std::vector<Duration> list_send_offsets(std::size_t count, Duration min_interval,
+                                                      Duration period);
+
+[[nodiscard]] std::vector<Submission> plan_load(const LoadPattern& pattern, Duration period,
+                                                Workload& workload);
+
+}  // namespace cuelock

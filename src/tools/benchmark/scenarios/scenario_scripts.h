@@ -1,0 +1,46 @@
+#pragma once
+
+// The scripts of the scenarios in docs/results/benchmarks.md and
+// docs/results/recovery-benchmarks.md.
+
+#include "benchmark/harness/benchmark.h"
+
+namespace cuelock {
+
+/// The smallest number of bursts whose p99 is not their maximum.
+inline constexpr std::size_t kDefaultControlBurstCount = 100;
+
+/// 200 cues per second.
+inline constexpr Duration kStreamInterval = 5ms;
+
+// leader_scenarios.cpp
+enum class LeaderFault : std::uint8_t { kKill, kPause, kIsolation };
+[[nodiscard]] BenchmarkResult run_leader_trials(Benchmark& benchmark, LeaderFault fault);
+
+// overload_scenarios.cpp
+[[nodiscard]] BenchmarkResult run_sustained_rate(Benchmark& benchmark);
+[[nodiscard]] BenchmarkResult run_console_flood(Benchmark& benchmark);
+
+// protocol_scenario.cpp
+[[nodiscard]] BenchmarkResult run_go_protocols(Benchmark& benchmark);
+
+// full_show.cpp
+[[nodiscard]] BenchmarkResult run_full_show(Benchmark& benchmark);
+
+// show_scenario.cpp
+[[nodiscard]] BenchmarkResult run_show_load(Benchmark& benchmark);
+
+// standby_scenarios.cpp
+[[nodiscard]] BenchmarkResult run_standby_catch_up(Benchmark& benchmark);
+[[nodiscard]] BenchmarkResult run_standby_restart_all(Benchmark& benchmark);
+[[nodiscard]] BenchmarkResult run_heartbeat_flood(Benchmark& benchmark);
+
+// console_scenario.cpp
+[[nodiscard]] BenchmarkResult run_open_consoles(Benchmark& benchmark);
+
+// media_scenarios.cpp
+[[nodiscard]] BenchmarkResult run_media_recovery(Benchmark& benchmark);
+[[nodiscard]] BenchmarkResult run_media_refill(Benchmark& benchmark);
+[[nodiscard]] BenchmarkResult run_large_manifest(Benchmark& benchmark);
+
+}  // namespace cuelock

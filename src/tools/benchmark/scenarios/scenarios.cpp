@@ -1,0 +1,200 @@
+// To add a scenario, write one function and add it to kScenarios and to docs/results/benchmarks.md.
+
+#include "benchmark/scenarios/scenarios.h"
+
+#include <algorithm>
+#include <array>
+
+#include "benchmark/scenarios/scenario_scripts.h"
+#include "benchmark/scenarios/timecode_songs.h"
+
+namespace cuelock {
+namespace {
+
+constexpr std::uint64_t kGigabyte = 1000 * kMegabyte;
+
+BenchmarkResult run_single_cue(Benchmark& benchmark) {
+  benchmark.start_load({.burst_count = benchmark.get_burst_count(1000), .burst_interval = 10ms});
+  return benchmark.finish_show();
+}
+
+template <bool kAsArray>
+BenchmarkResult run_bursts(Benchmark& benchmark) {
+  benchmark.start_load({.burst_count = benchmark.get_burst_count(100),
+                        .burst_size = benchmark.get_options().burst_size,
+                        .burst_interval = kBurstInterval,
+                        .as_array = kAsArray});
+  return benchmark.finish_show();
+}
+
+BenchmarkResult run_burst_spread(Benchmark& benchmark) {
+  const auto burst_size = benchmark.get_options().burst_size;
+  benchmark.start_load({.burst_count = benchmark.get_burst_count(20),
+                        .burst_size = burst_size,
+                        .burst_interval = 1s,
+                        .cue_interval = Duration(1s) / static_cast<std::int64_t>(burst_size)});
+  return benchmark.finish_show();
+}
+
+template <LeaderFault kFault>
+BenchmarkResult run_leader_fault(Benchmark& benchmark) {
+  return run_leader_trials(benchmark, kFault);
+}
+
+void run_primary_kill_trial(Benchmark& benchmark) {
+  auto& cluster = benchmark.get_cluster();
+  const auto surface = benchmark.get_workload().draw_surface();
+  benchmark.start_load({.burst_count = 60, .burst_interval = kStreamInterval});
+  cluster.sleep_for(benchmark.get_workload().draw_duration(50ms, 150ms));
+  const auto before = cluster.wait_until_healthy().surfaces.at(surface.value);
+  const auto primary = before.on_air.value();
+  cluster.kill_player(primary);
+  benchmark.wait_for_replies();
+  cluster.start_node(primary);
+  benchmark.get_evidence().expect_takeover(
+      fmt::format("a takeover from {}", benchmark.get_rig().get_node_name(primary)),
+      before.standby.value(), before.epoch, cluster.wait_until_healthy().show_frame.value());
+}
+
+BenchmarkResult run_primary_kill(Benchmark& benchmark) {
+  for (auto remaining = benchmark.get_burst_count(20); remaining > 0; --remaining) {
+    run_primary_kill_trial(benchmark);
+  }
+  auto result = benchmark.finish_show();
+  add_takeover_figures(result);
+  return result;
+}
+
+constexpr auto kScenarios = std::to_array<Scenario>({
+    {.name = "single_cue",
+     .description = "Single cues, 10 ms apart",
+     .run_script = run_single_cue,
+     .is_default = true},
+    {.name = "burst_array",
+     .description = "Bursts 250 ms apart, each sent as one array",
+     .run_script = run_bursts<true>,
+     .is_default = true},
+    {.name = "burst_separate",
+     .description = "Bursts 250 ms apart, each sent as simultaneous requests",
+     .run_script = run_bursts<false>,
+     .is_default = true},
+    {.name = "burst_spread",
+     .description = "Consecutive bursts, each spread over one second",
+     .run_script = run_burst_spread,
+     .is_default = true},
+    {.name = "leader_kill",
+     .description = "SIGKILL to the leader, in a cue stream and in a burst",
+     .run_script = run_leader_fault<LeaderFault::kKill>,
+     .injects_faults = true,
+     .min_voter_count = 3,
+     .is_default = true},
+    {.name = "primary_kill",
+     .description = "SIGKILL to an on-air player in a cue stream",
+     .run_script = run_primary_kill,
+     .injects_faults = true,
+     .is_default = true},
+    {.name = "leader_pause",
+     .description = "SIGSTOP to the leader, in a cue stream and in a burst",
+     .run_script = run_leader_fault<LeaderFault::kPause>,
+     .injects_faults = true,
+     .min_voter_count = 3},
+    {.name = "leader_isolation",
+     .description = "The leader is cut off, in a cue stream and in a burst",
+     .run_script = run_leader_fault<LeaderFault::kIsolation>,
+     .injects_faults = true,
+     .min_voter_count = 3,
+     .cuts_network = true},
+    {.name = "go_protocols",
+     .description = "GO through HTTP, WebSocket, OSC and MSC, alone and beside 16 faders",
+     .run_script = run_go_protocols},
+    {.name = "sustained_rate",
+     .description = "Arrays at a constant rate (20,000 cues/s for 45 s)",
+     .run_script = run_sustained_rate,
+     .duration_seconds = 45,
+     .cue_rate = 20'000},
+    {.name = "console_flood",
+     .description = "One console sends 20 cues/s while another floods (100,000 cues/s)",
+     .run_script = run_console_flood,
+     .min_voter_count = 3,
+     .min_console_count = 2,
+     .duration_seconds = 10,
+     .cue_rate = 100'000},
+    {.name = "show_load",
+     .description = "A cue sheet is imported and loaded in a cue stream (30,000 cues)",
+     .run_script = run_show_load,
+     .cue_rate = 20},
+    {.name = "full_show",
+     .description = "A whole night with a fault every minute (3 hours, 40 GB)",
+     .run_script = run_full_show,
+     .injects_faults = true,
+     .min_voter_count = 3,
+     .min_surface_count = 2,
+     .cuts_network = true,
+     .duration_seconds = 3h / 1s,
+     .recovery =
+         RecoverySetup{.default_media_bytes = 40 * kGigabyte, .prepare_cluster = install_songs}},
+    {.name = "standby_catch_up",
+     .description = "An empty standby restarts after a long history",
+     .run_script = run_standby_catch_up,
+     .recovery = RecoverySetup{}},
+    {.name = "standby_restart_all",
+     .description = "All standbys restart at once",
+     .run_script = run_standby_restart_all,
+     .recovery = RecoverySetup{}},
+    {.name = "heartbeat_flood",
+     .description = "One player sends 6,000 heartbeats per second",
+     .run_script = run_heartbeat_flood,
+     .recovery = RecoverySetup{}},
+    {.name = "open_consoles",
+     .description = "20 operator consoles are open, and one more never reads",
+     .run_script = run_open_consoles},
+    {.name = "media_recovery",
+     .description = "A restarted standby verifies and repairs its media (40 GB)",
+     .run_script = run_media_recovery,
+     .injects_faults = true,
+     .min_surface_count = 2,
+     .recovery = RecoverySetup{.default_media_bytes = 40 * kGigabyte}},
+    {.name = "media_refill",
+     .description = "A standby restarts with an empty media directory (4 GB)",
+     .run_script = run_media_refill,
+     .recovery = RecoverySetup{.default_media_bytes = 4 * kGigabyte}},
+    {.name = "large_manifest",
+     .description = "A standby restarts with a manifest of sparse files (1 TB)",
+     .run_script = run_large_manifest,
+     .recovery = RecoverySetup{.default_media_bytes = 1000 * kGigabyte, .sparse_media = true}},
+});
+
+}  // namespace
+
+std::span<const Scenario> list_scenarios() {
+  return kScenarios;
+}
+
+Result<std::vector<Scenario>> select_scenarios(const std::vector<std::string>& names,
+                                               const BenchmarkOptions& options) {
+  std::vector<Scenario> scenarios;
+  if (names.empty()) {
+    std::ranges::copy_if(kScenarios, std::back_inserter(scenarios), &Scenario::is_default);
+  }
+  for (const auto& name : names) {
+    const auto* scenario = std::ranges::find(kScenarios, name, &Scenario::name);
+    if (scenario == kScenarios.end()) {
+      return make_error("unknown scenario \"{}\"; `cuelock bench --help` lists them", name);
+    }
+    if (std::ranges::count(names, name) > 1) return make_error("scenario {} is repeated", name);
+    scenarios.push_back(*scenario);
+  }
+  for (const auto& scenario : scenarios) {
+    for (const auto& [option, count, minimum] :
+         {std::tuple{"--surfaces", options.cluster.surface_count, scenario.min_surface_count},
+          std::tuple{"--voters", options.cluster.voter_count, scenario.min_voter_count},
+          std::tuple{"--consoles", options.console_count, scenario.min_console_count}}) {
+      if (count >= minimum) continue;
+      return make_error("{} is {}; scenario {} needs at least {}", option, count, scenario.name,
+                        minimum);
+    }
+  }
+  return scenarios;
+}
+
+}  // namespace cuelock

@@ -1,0 +1,227 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "deploy/preflight.h"
+#include "maintenance/host_inspection.h"
+#include "runtime/udp_socket.h"
+#include "system/socket.h"
+
+namespace cuelock {
+namespace {
+
+using enum PreflightCheck;
+
+/// The sink releases a cue at least this long before players render it.
+constexpr std::int64_t kMaxClockErrorUs = 3000;
+/// A sync and a few round trips must fit the 13.7 ms that a cue has at 60 fps.
+constexpr std::int64_t kMaxRoundTripUs = 2000;
+constexpr std::int64_t kMaxSyncUs = 8000;
+constexpr std::int64_t kMinSendBufferBytes = 8 << 20;
+/// The default of net.ipv4.neigh.default.unres_qlen_bytes.
+constexpr std::int64_t kArpQueueBytes = 212'992;
+/// Three hours of frame log at 128 surfaces, or of cue log under constant bursts.
+constexpr std::int64_t kMinFreeDiskBytes = 1000 * kMegabyte;
+constexpr std::size_t kMaxListedPeerCount = 4;
+/// Neighbour table entries for consoles, desks and routers.
+constexpr std::int64_t kExtraNeighbourCount = 128;
+
+/// Judges the inspection of one endpoint.
+struct HostRules {
+  const ClusterConfig& config;
+  const RigObservation& observation;
+  const NodeConfig& endpoint;
+  std::int64_t host_count;
+  std::vector<PreflightFinding>& findings;
+  const std::optional<NodeId> node = find_assigned_node(config, config.hosts, endpoint.id);
+
+  void add_finding(PreflightCheck check, std::string problem, std::string fix,
+                   Severity severity = Severity::kFailure) const {
+    findings.push_back({check, endpoint.name, std::move(problem), std::move(fix), severity});
+  }
+
+  void evaluate_endpoint() const {
+    const auto& inspection = observation.inspections.at(endpoint.id.value);
+    if (!node && endpoint.id.value < config.nodes.size()) {
+      add_finding(
+          kHosts, fmt::format("runs on {}", config.hosts.get_assignment(endpoint.id).spare),
+          fmt::format("When its own host is repaired: cuelock replace {} --restore", endpoint.name),
+          Severity::kWarning);
+    } else if (!inspection) {
+      add_finding(
+          kHosts, "no answer from " + inspection.error().message,
+          fmt::format(
+              "Start it there with `systemctl start cuelock@{0}` or `cuelock node DIR {0}`, "
+              "and check its cable, firewall and key.",
+              endpoint.name));
+    } else if (inspection->program_version != get_program_version()) {
+      add_finding(kVersions,
+                  fmt::format("runs version {}, and this command is {}",
+                              inspection->program_version, get_program_version()),
+                  "Install one package everywhere, then restart the nodes; see deployment.md.");
+    } else {
+      evaluate_installation(*inspection);
+      evaluate_timing(*inspection);
+      evaluate_network_limits(*inspection);
+      evaluate_links(*inspection);
+      evaluate_storage(*inspection);
+    }
+  }
+
+  void evaluate_installation(const HostInspection& inspection) const {
+    if (inspection.settings_hash != hash_settings(config)) {
+      add_finding(kVersions, "started with other settings than this directory has",
+                  "Copy its generated directory to it again, and restart it.");
+    }
+    if (inspection.control_hash && inspection.control_hash != hash_control(config)) {
+      add_finding(kVersions, "started with other [control] settings than this directory has",
+                  "Copy its generated directory to it again, and restart it.");
+    }
+    if (inspection.token_hash && inspection.token_hash != hash_tokens(config)) {
+      add_finding(kSecrets,
+                  "started with another operator.token or viewer.token than this directory has",
+                  "Copy both files to it, and restart it.");
+    }
+    for (const std::string& path : inspection.exposed_secrets) {
+      add_finding(kSecrets, fmt::format("other users may access {}", path),
+                  fmt::format("chmod 600 {}", path));
+    }
+    if (inspection.loses_markers_at_logout && endpoint.http_port != 0) {
+      add_finding(kHosts,
+                  "keeps its markers in /dev/shm, where a logout of its user may delete them",
+                  "Run it with the package's systemd unit, or after `loginctl enable-linger`.",
+                  Severity::kWarning);
+    }
+    for (const std::string& error : inspection.input_errors) {
+      add_finding(kInputs, error, "Connect the device or the network, or correct [control].");
+    }
+  }
+
+  void evaluate_network_limits(const HostInspection& inspection) const {
+    if (inspection.receive_buffer_bytes < kReceiveBufferBytes) {
+      add_finding(kScheduling,
+                  fmt::format("has a receive buffer of {} bytes", inspection.receive_buffer_bytes),
+                  fmt::format("sysctl net.core.rmem_max={}", kReceiveBufferBytes),
+                  Severity::kWarning);
+    }
+    // The kernel doubles the size of a buffer; see socket(7).
+    const std::int64_t dead_host_count = 2 * inspection.send_buffer_bytes / kArpQueueBytes;
+    const bool can_fill = dead_host_count < host_count;
+    if (can_fill || inspection.send_buffer_bytes < kMinSendBufferBytes) {
+      add_finding(can_fill ? kLinks : kScheduling,
+                  fmt::format("has a send buffer of {} bytes, which {} dead hosts can fill",
+                              inspection.send_buffer_bytes, dead_host_count),
+                  fmt::format("sysctl net.core.wmem_max={}", UdpSocket::kSendBufferBytes),
+                  can_fill ? Severity::kFailure : Severity::kWarning);
+    }
+    const std::int64_t required_count = host_count + kExtraNeighbourCount;
+    if (const auto count = inspection.max_neighbour_count; count && *count < required_count) {
+      add_finding(kLinks,
+                  fmt::format("has a neighbour table of {} entries; this rig needs {}", *count,
+                              required_count),
+                  "sysctl net.ipv4.neigh.default.gc_thresh2=4096 "
+                  "net.ipv4.neigh.default.gc_thresh3=8192");
+    }
+  }
+
+  void evaluate_timing(const HostInspection& inspection) const {
+    if (!inspection.has_real_time_priority) {
+      add_finding(kScheduling, "may not use real-time priority",
+                  "Run it with the package's systemd unit, or under `ulimit -r 40`.",
+                  Severity::kWarning);
+    }
+    if (node && !inspection.clock_error_us) {
+      add_finding(kClocks, "does not have the show time",
+                  "Start the sink, and repair the link to it.");
+    } else if (inspection.clock_error_us > kMaxClockErrorUs) {
+      add_finding(kClocks,
+                  fmt::format("has a clock error of up to {} us; the limit is {}",
+                              *inspection.clock_error_us, kMaxClockErrorUs),
+                  "Repair its link to the sink, and remove other load from both hosts.");
+    }
+  }
+
+  void evaluate_links(const HostInspection& inspection) const {
+    std::vector<std::string> problems;
+    for (const auto& [peer, sent_count, lost_count, round_trip_us] : inspection.links) {
+      // A host that does not answer has a finding of its own.
+      const auto id = config.find_node(peer);
+      if (!id ||
+          !observation.inspections.at(get_assigned_endpoint(config, config.hosts, *id).value))
+        continue;
+      if (lost_count > 0) {
+        problems.push_back(fmt::format("lost {} of {} probes to {}", lost_count, sent_count, peer));
+      } else if (round_trip_us > kMaxRoundTripUs) {
+        problems.push_back(fmt::format("has a round trip of {} us to {}", round_trip_us, peer));
+      }
+    }
+    if (problems.empty()) return;
+    if (const auto count = problems.size(); count > kMaxListedPeerCount) {
+      problems.resize(kMaxListedPeerCount);
+      problems.push_back(fmt::format("and {} more", count - kMaxListedPeerCount));
+    }
+    add_finding(kLinks, fmt::to_string(fmt::join(problems, ", ")),
+                fmt::format("Check cables and switches. Both UDP ports of each node must pass "
+                            "1,500-byte packets, with a round trip below {} us.",
+                            kMaxRoundTripUs));
+  }
+
+  void evaluate_storage(const HostInspection& inspection) const {
+    if (!inspection.disk_error.empty()) {
+      add_finding(kDiskSpace, "cannot write: " + inspection.disk_error,
+                  "Free space, and let the node's user write to its data directory.");
+    } else if (inspection.median_sync_us && inspection.free_disk_bytes < kMinFreeDiskBytes) {
+      add_finding(kDiskSpace, fmt::format("has {} MB free", inspection.free_disk_bytes / kMegabyte),
+                  fmt::format("Free at least {} MB on the disk of its data directory.",
+                              kMinFreeDiskBytes / kMegabyte));
+    }
+    if (inspection.median_sync_us > kMaxSyncUs && node != config.rig.get_sink()) {
+      add_finding(kSyncTime,
+                  fmt::format("needs {} us for a sync; the limit is {}", *inspection.median_sync_us,
+                              kMaxSyncUs),
+                  "Put its data directory on an SSD without other load.");
+    }
+    if (endpoint.id == config.rig.get_sink() || !observation.status) return;
+    const auto version = format_media_version(observation.status->media_version);
+    if (std::ranges::count(inspection.media_versions, version) == 0) {
+      add_finding(kMedia, fmt::format("lacks files of the active media version {}", version),
+                  endpoint.media_directory.empty()
+                      ? "Copy the directory `versions` to its cluster directory."
+                      : "Run `cuelock media stage` on its host.");
+    } else if (!inspection.media_error.empty()) {
+      add_finding(
+          kMedia, "cannot repair media in " + inspection.media_error,
+          "Let the node's user write there. The systemd unit protects /usr, /boot and /etc.",
+          Severity::kWarning);
+    }
+  }
+};
+
+}  // namespace
+
+std::vector<PreflightFinding> evaluate_rig(const ClusterConfig& config,
+                                           const RigObservation& observation) {
+  std::vector<PreflightFinding> findings;
+  const auto endpoints = list_endpoints(config);
+  std::set<std::string_view> hosts;
+  for (const NodeConfig& endpoint : endpoints) {
+    if (!endpoint.host.starts_with("127.")) hosts.insert(endpoint.host);
+  }
+  for (const NodeConfig& endpoint : endpoints) {
+    HostRules{config, observation, endpoint, std::ssize(hosts), findings}.evaluate_endpoint();
+  }
+  std::ranges::move(evaluate_cluster_status(config.rig, observation), std::back_inserter(findings));
+  if (observation.console_groups) {
+    std::ranges::move(evaluate_msc_inputs(config.control.msc_inputs, *observation.console_groups),
+                      std::back_inserter(findings));
+  } else {
+    findings.push_back(
+        {kInputs, "cluster",
+         "cannot read the console groups: " + observation.console_groups.error().message,
+         "Start the voters, and load the show."});
+  }
+  return findings;
+}
+
+}  // namespace cuelock

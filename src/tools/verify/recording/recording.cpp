@@ -1,0 +1,176 @@
+#include "verify/recording/recording.h"
+
+#include "api/staged_media.h"
+#include "config/collection_file.h"
+#include "runtime/frame_log_writer.h"
+#include "verify/performances.h"
+#include "verify/recording/cluster_files.h"
+#include "verify/recording/evidence_files.h"
+#include "verify/recording/media_digests.h"
+
+namespace cuelock {
+namespace {
+
+std::uintmax_t count_frame_log_bytes(const ClusterConfig& config) {
+  std::uintmax_t byte_count = 0;
+  for (const auto& path : list_frame_logs(config.get_node(config.rig.get_sink()).data_directory)) {
+    byte_count += std::filesystem::file_size(path);
+  }
+  return byte_count;
+}
+
+Result<VerifierInput> read_evidence(const ClusterConfig& config, const VerifyOptions& options,
+                                    DamageList& log_damage) {
+  auto logs = read_cluster_logs(config, log_damage);
+  if (!logs) return tl::unexpected(logs.error());
+  VerifierInput evidence{config.rig, std::move(*logs)};
+  evidence.is_live_copy = config.profile == DirectoryProfile::kArchive;
+  evidence.frame_logs_rotated =
+      read_last_rotated_part(config.get_node(config.rig.get_sink()).data_directory).has_value();
+
+  auto history = read_recorded_history(config, options);
+  if (!history) return tl::unexpected(history.error());
+  evidence.history = std::move(*history);
+  // Only a rehearsal has a complete history, and it never changes its settings.
+  evidence.lead_may_differ = !evidence.history.complete;
+  const auto stalls_path = options.stalls_file.value_or(config.directory / kStallsFileName);
+  if (options.stalls_file || std::filesystem::exists(stalls_path)) {
+    auto stalls = read_stalls_file(stalls_path);
+    if (!stalls) return tl::unexpected(stalls.error());
+    evidence.stalls = std::move(*stalls);
+  }
+  return evidence;
+}
+
+/// A copy may lack only the ticks after its start. `end_tick` follows the last recorded one.
+void check_copy_end(ShowFrame copy_frame, ShowFrame end_tick, const Rig& rig,
+                    VerificationReport& report) {
+  constexpr Duration kMaxWriteDelay = 2s;
+  ShowFrame required_end = copy_frame - rig.frame_rate.count_frames(kMaxWriteDelay);
+  if (const auto& performance = report.selected_performance)
+    required_end = std::min(required_end, performance->end_frame.value_or(required_end));
+  if (end_tick >= required_end) return;
+  report.incomplete = report.lacks_ticks = true;
+  report.warnings.push_back(fmt::format(
+      "the sink had stored no tick from {} on, although it was at tick {} when `collect` started",
+      end_tick.value, copy_frame.value));
+}
+
+/// The ticks from `start_tick` to `end_tick`, exclusive, are missing between two runs of the sink.
+/// There are none if the show clock stood still.
+struct SinkOutage {
+  ShowFrame start_tick;
+  ShowFrame end_tick;
+  /// As after a restart of the whole rig.
+  bool ends_muted = false;
+};
+
+/// Whether the rig was off for so long that no show can have continued afterwards.
+bool is_overnight(const SinkOutage& outage, FrameRate frame_rate,
+                  const VerificationReport& report) {
+  constexpr Duration kMinOvernightDuration = 4h;
+  const auto& gaps = report.ticks.gaps;
+  const auto gap = std::ranges::find(gaps, outage.end_tick, &RecordingGap::next_tick);
+  return outage.end_tick - outage.start_tick >= frame_rate.count_frames(kMinOvernightDuration) ||
+         (gap != gaps.end() && gap->min_outage >= kMinOvernightDuration);
+}
+
+/// Reports an outage during a performance that a command started. One that nobody has ended also
+/// spans the planned restarts until the next start, so there the show must have continued.
+void check_outage(const SinkOutage& outage, FrameRate frame_rate, const Verifier& verifier,
+                  VerificationReport& report) {
+  const auto performance = std::ranges::find_if(
+      report.performances, [&](const auto& other) { return other.contains(outage.start_tick); });
+  const auto& selected = report.selected_performance;
+  if (performance == report.performances.end() || performance->number == 1 ||
+      (selected && performance->number != selected->number))
+    return;
+  bool is_during_show =
+      performance->end_index && std::ranges::count(report.performances, *performance->end_index,
+                                                   &RecordedPerformance::start_index) == 0;
+  const bool is_planned =
+      outage.ends_muted && (performance->end_index || is_overnight(outage, frame_rate, report));
+  if (!is_during_show && !is_planned) {
+    verifier.visit_requests([&](const verify::LoggedRequest& logged) {
+      is_during_show |= logged.is_timed() && performance->contains(logged.position.index) &&
+                        logged.stamped.received_frame >= outage.end_tick;
+    });
+  }
+  if (!is_during_show) return;
+  report.incomplete = report.lacks_ticks = true;
+  report.warnings.push_back(fmt::format("the sink was down before tick {} of performance {}",
+                                        outage.end_tick.value, performance->number));
+}
+
+}  // namespace
+
+Result<ClientHistory> read_recorded_history(const ClusterConfig& config,
+                                            const VerifyOptions& options) {
+  const auto path = options.history_file.value_or(config.directory / kHistoryFileName);
+  if (!options.history_file && !std::filesystem::exists(path)) return ClientHistory();
+  return read_history_file(path, load_name_index(config));
+}
+
+Result<VerificationReport> verify_recording(const ClusterConfig& config,
+                                            const VerifyOptions& options) {
+  const auto initial_byte_count = count_frame_log_bytes(config);
+  DamageList log_damage;
+  auto evidence = read_evidence(config, options, log_damage);
+  if (!evidence) return tl::unexpected(evidence.error());
+  const auto copy_frame = read_collection_file(config.directory);
+  if (!copy_frame) return tl::unexpected(copy_frame.error());
+  verify::MediaDigests digests(config);
+  evidence->get_media_digest = [&](MediaPosition position) { return digests.get_digest(position); };
+
+  Verifier verifier(std::move(*evidence));
+  const auto performance = options.performance ? verifier.select_performance(*options.performance)
+                                               : RecordedPerformance();
+  if (!performance) return tl::unexpected(performance.error());
+  DamageList frame_damage;
+  DamageList new_damage;
+  ShowFrame first_unread_tick;
+  std::vector<SinkOutage> outages;
+  // Damage can hide only the ticks between its readable neighbours.
+  const auto classify_damage = [&](std::optional<ShowFrame> next_tick) {
+    const bool is_outside =
+        (next_tick && performance->number > 1 && *next_tick <= performance->start_frame) ||
+        (performance->end_frame && first_unread_tick >= *performance->end_frame);
+    std::ranges::move(new_damage, std::back_inserter(is_outside ? log_damage : frame_damage));
+    new_damage.clear();
+  };
+  const auto handle_tick = [&](const RecordedTick& recorded, bool first_of_sink_run) {
+    classify_damage(recorded.tick.tick);
+    if (first_of_sink_run && first_unread_tick != ShowFrame() &&
+        first_unread_tick <= recorded.tick.tick)
+      outages.push_back({first_unread_tick, recorded.tick.tick, recorded.tick.muted});
+    first_unread_tick = recorded.tick.tick + 1;
+    if (first_of_sink_run) verifier.begin_sink_run();
+    verifier.check_tick(recorded.tick, recorded.dropped_count);
+    if (options.observe_tick && performance->contains(recorded.tick.tick)) {
+      options.observe_tick(recorded.tick);
+    }
+  };
+  if (const auto result = read_frame_logs(config, handle_tick, new_damage); !result) {
+    return tl::unexpected(result.error());
+  }
+  classify_damage(std::nullopt);
+  if (const auto& error = digests.get_error()) return tl::unexpected(*error);
+  if (count_frame_log_bytes(config) != initial_byte_count) {
+    return make_error("the sink of {} is still recording; stop the cluster first",
+                      config.directory.string());
+  }
+
+  VerificationReport report = verifier.finish_report();
+  for (const SinkOutage& outage : outages)
+    check_outage(outage, config.rig.frame_rate, verifier, report);
+  if (*copy_frame) check_copy_end(**copy_frame, first_unread_tick, config.rig, report);
+  if (options.observe_request) verifier.visit_requests(options.observe_request);
+  for (const auto& message : frame_damage) {
+    report.add_violation(Check::kDamagedRecording, "{}", message);
+  }
+  // A damaged cue log breaks a promise only if the other logs are no majority.
+  report.warnings.insert(report.warnings.begin(), log_damage.begin(), log_damage.end());
+  return report;
+}
+
+}  // namespace cuelock

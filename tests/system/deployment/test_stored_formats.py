@@ -1,0 +1,64 @@
+"""The files of earlier versions still open, and cluster directories keep their whole history."""
+
+import json
+import signal
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from harness.background import start_cuelock
+from harness.cluster import run_cuelock
+
+FIXTURES = Path(__file__).parents[1] / "fixtures"
+ARCHIVES = sorted(FIXTURES.glob("*.tar.xz"))
+
+
+@pytest.mark.parametrize("archive_path", ARCHIVES, ids=lambda path: path.name)
+def test_earlier_cluster_directory_opens_and_continues(
+    cluster_directory, monkeypatch, archive_path
+):
+    # An archive has neither secrets nor media. The sample media is the same in every version.
+    directory = cluster_directory
+    monkeypatch.setenv("CUELOCK_CLUSTER", str(directory))
+    run_cuelock("init", directory, "--surfaces", 1, "--voters", 1, "--assets", 1)
+    with tarfile.open(archive_path) as archive:
+        archive.extractall(directory)
+    expected_cues = (directory / "cues.jsonl").read_text()
+    assert run_cuelock("export", "cues", directory).stdout == expected_cues
+    expected_frames = (directory / "frames.csv").read_text()
+    assert run_cuelock("export", "frames", directory).stdout == expected_frames
+
+    # No staged file is present, so each listed version is damaged.
+    for path in directory.glob("versions/*"):
+        assert path.name in run_cuelock("media", "verify", path.name, expected_status=1).stdout
+
+    play = ["cue", "play", "asset-0", "--surfaces", "all", "--json", "--request-id"]
+    with start_cuelock(directory.parent, "up", directory) as process:
+        run_cuelock("status", "--wait", "ready")
+        expected_reply = json.loads((directory / "reply.json").read_text())
+        assert json.loads(run_cuelock(*play, "first").stdout) == expected_reply
+        run_cuelock(*play, "second")
+        process.send_signal(signal.SIGINT)
+        assert process.wait() == 0
+    run_cuelock("verify", directory)
+    *earlier_cues, new_cue = run_cuelock("export", "cues", directory).stdout.splitlines()
+    assert earlier_cues == expected_cues.splitlines()
+    assert json.loads(new_cue)["request_id"] == "second"
+
+
+def test_rig_file_of_version_1_keeps_its_meaning(tmp_path):
+    directory = tmp_path / "hosts/operator"
+    run_cuelock("rig", "generate", FIXTURES / "rig-1.toml", directory.parent)
+    nodes = json.loads(run_cuelock("nodes", directory, "--json").stdout)
+    addresses = {node["name"]: (node["host"], node["cluster_port"]) for node in nodes}
+    assert len(addresses) == 8
+    assert addresses["voter-2"] == ("192.0.2.13", 7809)
+    assert addresses["side-b"] == ("192.0.2.34", 7809)
+
+
+def test_show_file_of_version_1_is_valid(tmp_path):
+    run_cuelock("init", tmp_path, "--surfaces", 4, "--voters", 1, "--assets", 2)
+    result = run_cuelock("show", "check", FIXTURES / "show-1.toml", "--cluster", tmp_path, "--json")
+    expected = {"name": "Spring tour", "list_count": 2, "cue_count": 3, "action_count": 3}
+    assert json.loads(result.stdout) == expected
