@@ -126,7 +126,7 @@ void TimingChecker::check_backfill(const ClosedTick& tick) {
 }
 
 void TimingChecker::observe_event(NodeId node, std::string_view name) {
-  if (node != rig_.get_sink()) return;
+  if (!rig_.is_sink(node)) return;
   if (name == "backfill_started") {
     sink_lacks_prefix_ = true;
     restored_release_ = read_marked_release(cluster_);
@@ -173,7 +173,7 @@ void TimingChecker::observe_message(NodeId sender, NodeId destination, const Mes
   // Only the ticks show whether a source is behind.
   const auto tick_interval = 2 * rig_.frame_rate.get_period();
   if (const auto* fetch = std::get_if<FetchRequest>(&message);
-      fetch != nullptr && sink_lacks_prefix_ && destination == rig_.get_sink() &&
+      fetch != nullptr && sink_lacks_prefix_ && rig_.is_sink(destination) &&
       rig_.get_role(sender) == Role::kPlayer && fetch->positions.front() < restored_release_ &&
       !can_fetch_from_voter(sender, tick_interval) &&
       !is_steady_source(rig_.get_partner(sender), sender, tick_interval)) {

@@ -52,7 +52,7 @@ void Cluster::poll_host(Host& host) {
   }
   if (rig_.get_role(host.get_id()) == Role::kVoter) polled_voter_ = &host;
   // The displays are connected to the new sink, so an old one affects only the network.
-  const bool is_old_sink = host.get_id() == rig_.get_sink() && &host != &get_host(host.get_id());
+  const bool is_old_sink = rig_.is_sink(host.get_id()) && &host != &get_host(host.get_id());
   for (auto tick : ticks) {
     if (is_old_sink) break;
     // The verifier compares it with the times of the attempts.
@@ -174,7 +174,7 @@ const LevelAttempt& Cluster::submit_level(NodeId voter, const Action& action, bo
 
 void Cluster::start_process(NodeId node) {
   auto& host = get_host(node);
-  if (node == rig_.get_sink() && !host.is_running()) {
+  if (rig_.is_sink(node) && !host.is_running()) {
     const bool has_marker = host.get_disk().has_current_marker();
     for (auto* observer : observers_) observer->observe_sink_start(has_marker);
   }

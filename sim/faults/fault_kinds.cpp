@@ -228,7 +228,7 @@ void FaultInjector::restore_marker(Host& host, const Marker& marker, Duration du
     schedule_step(100ms, [=, this, &host] { restore_marker(host, marker, duration); });
     return;
   }
-  if (node != rig_.get_sink() && !reserve_disk_loss(node, false)) return;
+  if (!rig_.is_sink(node) && !reserve_disk_loss(node, false)) return;
   cluster_.report_fault("restore_marker", rig_.get_node_name(node));
   crash_group(node, duration);
   host.get_disk().restore_outdated_marker(marker);
@@ -279,7 +279,7 @@ void FaultInjector::replace_disk(NodeId node, MemorySegments content, Duration d
   } else {
     reboot_host(node, duration);
   }
-  if (node != rig_.get_sink() && !reserve_disk_loss(node, !content.files.empty())) return;
+  if (!rig_.is_sink(node) && !reserve_disk_loss(node, !content.files.empty())) return;
   cluster_.report_fault("replace_disk", fmt::format("{} segments={}", rig_.get_node_name(node),
                                                     content.files.size()));
   cluster_.get_host(node).get_disk().replace_content(std::move(content));

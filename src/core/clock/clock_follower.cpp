@@ -59,7 +59,7 @@ void ClockFollower::answer_probe(const Origin& origin, const ClockProbe& probe,
   }
   context_.send_message(origin.node, reply);
   // The sink probes only while it restarts, and its clock may then step.
-  if (origin.node == context_.rig.get_sink()) start_settling();
+  if (context_.rig.is_sink(origin.node)) start_settling();
 }
 
 void ClockFollower::start_settling() {
@@ -86,7 +86,7 @@ bool ClockFollower::accept_slow_sample(const ClockSample& sample) {
 }
 
 void ClockFollower::receive_reply(const Origin& origin, const ClockReply& reply) {
-  const bool from_sink = origin.node == context_.rig.get_sink();
+  const bool from_sink = context_.rig.is_sink(origin.node);
   if (from_sink && reply.bound.era == bound_.era && !reply.bound.precedes(bound_))
     bound_.merge_presented_tick(reply.bound);
   if (!reply.locked || reply.prober != context_.incarnation) return;

@@ -185,7 +185,7 @@ void Raft::hand_over(NodeId successor) {
 }
 
 void Raft::observe_clock_reply(const Origin& origin, const ClockReply& reply) {
-  if (origin.node == context_.rig.get_sink() && reply.prober == context_.incarnation)
+  if (context_.rig.is_sink(origin.node) && reply.prober == context_.incarnation)
     sink_round_trips_.add_reply(reply, origin.arrival);
 }
 

@@ -34,7 +34,7 @@ class FeedFollower {
   [[nodiscard]] Fetcher& get_fetcher() { return fetcher_; }
 
  private:
-  [[nodiscard]] bool is_sink() const { return context_.id == context_.rig.get_sink(); }
+  [[nodiscard]] bool is_sink() const { return context_.rig.is_sink(context_.id); }
   void merge_update(NodeId source, const FeedUpdate& update, LogPosition release);
   [[nodiscard]] bool needs_player_source(LogPosition release) const;
   /// True if the sender of `update` has released a log that does not pass through this snapshot.

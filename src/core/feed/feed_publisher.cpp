@@ -24,7 +24,7 @@ LogIndex send_entries(NodeContext& context, NodeId destination, const Log& log, 
 
 void send_projection(NodeContext& context, NodeId destination, const LogProjector& projector,
                      LogPosition target, LogPosition release, Delivery delivery) {
-  const auto player = destination == context.rig.get_sink() ? context.id : destination;
+  const auto player = context.rig.is_sink(destination) ? context.id : destination;
   const SharedBytes projection(projector.project_entries(context.rig.get_surface(player)));
   context.send_message(destination,
                        FeedUpdate{{projector.get_previous()}, target, release, false, projection},

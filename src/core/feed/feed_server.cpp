@@ -58,7 +58,7 @@ void FeedServer::serve_fetch(NodeId requester, const FetchRequest& request, LogP
   auto& reserved_until = get_reservation(requester);
   // The stage is dark while the sink catches up.
   if (std::max(reserved_until, busy_until_) > context_.now + kBurstDuration &&
-      requester != context_.rig.get_sink())
+      !context_.rig.is_sink(requester))
     return;
   if (context_.rig.get_role(requester) == Role::kVoter &&
       reserved_until > context_.now + kVoterBurstDuration)
@@ -78,8 +78,7 @@ void FeedServer::serve_fetch(NodeId requester, const FetchRequest& request, LogP
   after = send_snapshot(requester, after);
   if (after < std::max(log_.get_base().index, partial_index)) return;
   // A voter may wait for its disk, but the sink may not. The requester asks again.
-  const auto last =
-      context_.id == context_.rig.get_sink() ? log_.prefetch_entries(after) : target.index;
+  const auto last = context_.rig.is_sink(context_.id) ? log_.prefetch_entries(after) : target.index;
   if (last == after && after < target.index) {
     context_.record_event("fetch_waits_for_spill_file");
     return;
@@ -123,13 +122,13 @@ bool FeedServer::is_last_source(NodeId requester, LogIndex after) {
 LogIndex FeedServer::send_snapshot(NodeId requester, LogIndex after) {
   const auto position = snapshots_.get_position();
   // The sink stores the log and serves every surface, so it takes a snapshot only as a last resort.
-  const bool is_shorter = requester != context_.rig.get_sink() &&
-                          position.index - after > context_.rig.snapshot_interval;
+  const bool is_shorter =
+      !context_.rig.is_sink(requester) && position.index - after > context_.rig.snapshot_interval;
   if ((after >= log_.get_base().index && !is_shorter) ||
       !log_.contains(snapshots_.get_read_position()))
     return after;
   // A player can fetch the entries in batches instead, from the sink or a voter if not from here.
-  if (requester != context_.rig.get_sink() && exceeds_snapshot_limit(snapshots_.get_schedule()) &&
+  if (!context_.rig.is_sink(requester) && exceeds_snapshot_limit(snapshots_.get_schedule()) &&
       (after >= log_.get_base().index || !is_last_source(requester, after)))
     return after;
   auto snapshot = snapshots_.make_snapshot(requester);

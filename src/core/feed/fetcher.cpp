@@ -41,7 +41,7 @@ void Fetcher::announce_position(NodeId source, LogPosition position) {
 void Fetcher::observe_update(NodeId source, const FeedUpdate& update, bool log_changed) {
   announce_position(source, update.target);
   // A player's render window can end before the timeout of a first fetch from another node.
-  if (source == context_.rig.get_sink() && context_.rig.get_role(context_.id) == Role::kPlayer &&
+  if (context_.rig.is_sink(source) && context_.rig.get_role(context_.id) == Role::kPlayer &&
       attempt_count_ == 1 && last_queried_ != source && source_ == source &&
       update.release > log_.get_last_position()) {
     attempt_count_ = 0;
@@ -67,7 +67,7 @@ void Fetcher::poll(LogPosition release, bool forced) {
     return;
   }
   // The sink takes only released entries from a player, so players would only delay a voter's turn.
-  if (context_.id == context_.rig.get_sink() && log_.contains(release)) {
+  if (context_.rig.is_sink(context_.id) && log_.contains(release)) {
     std::erase_if(announcers_,
                   [&](NodeId node) { return context_.rig.get_role(node) == Role::kPlayer; });
   }

@@ -54,6 +54,7 @@ struct Rig {
     return voter_count + 1 + (surfaces.size() * kSlotCount);
   }
   [[nodiscard]] NodeId get_sink() const { return NodeId(voter_count); }
+  [[nodiscard]] bool is_sink(NodeId node) const { return node == get_sink(); }
   [[nodiscard]] NodeId get_player(SurfaceId surface, std::size_t slot) const {
     return get_sink() + 1 + (surface.value * kSlotCount) + slot;
   }

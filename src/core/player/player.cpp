@@ -37,7 +37,7 @@ Player::Player(NodeContext& context, MediaSource& media, Renderer& renderer, Dur
       timeline_(context, log_, feed_.get_snapshots()) {}
 
 void Player::receive_message(const Origin& origin, const Message& message) {
-  if (origin.node == context_.rig.get_sink() && record_) sink_message_frame_ = record_->show_frame;
+  if (context_.rig.is_sink(origin.node) && record_) sink_message_frame_ = record_->show_frame;
   std::visit(
       Overloaded{
           [&](const FeedUpdate& update) { handle_update(origin, update); },
@@ -72,7 +72,7 @@ void Player::handle_update(const Origin& origin, const FeedUpdate& update) {
   }
   if (origin.delivery == Delivery::kDeferred) return;
   report_delivery_ = Delivery::kUrgent;
-  if (origin.node == context_.rig.get_sink()) next_report_time_ = context_.now;
+  if (context_.rig.is_sink(origin.node)) next_report_time_ = context_.now;
 }
 
 void Player::validate_release() {

@@ -29,7 +29,7 @@ void SinkLink::send_request(ReleaseRequest request, bool awaiting_report) {
 }
 
 void SinkLink::observe_report(NodeId sender) {
-  if (sender != context_.rig.get_sink()) return;
+  if (!context_.rig.is_sink(sender)) return;
   unanswered_since_ = kDistantFuture;
   relaying_ = false;
 }

@@ -20,7 +20,7 @@ bool removes_asset(const MediaSwitch& media, const MediaSwitch& active) {
 /// The surfaces whose layers `node` evaluates.
 SurfaceRange get_surface_range(const Rig& rig, NodeId node) {
   if (rig.get_role(node) == Role::kPlayer) return {rig.get_surface(node), 1};
-  return {SurfaceId(), node == rig.get_sink() ? 0 : rig.surfaces.size()};
+  return {SurfaceId(), rig.is_sink(node) ? 0 : rig.surfaces.size()};
 }
 
 Snapshot make_empty_snapshot(const Rig& rig, NodeId node) {

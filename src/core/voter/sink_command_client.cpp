@@ -118,9 +118,8 @@ void SinkCommandClient::observe_sink(Incarnation sink, const SinkStatus& status)
 
 void SinkCommandClient::observe_clock_reply(const Origin& origin, const ClockReply& reply) {
   const auto round_trip = origin.arrival - reply.probe_sent_at;
-  if (origin.node != context_.rig.get_sink() || !reply.locked ||
-      reply.prober != context_.incarnation || round_trip > kMaxCoarseRoundTrip ||
-      reply.probe_sent_at < coarse_time_.probe_time)
+  if (!context_.rig.is_sink(origin.node) || !reply.locked || reply.prober != context_.incarnation ||
+      round_trip > kMaxCoarseRoundTrip || reply.probe_sent_at < coarse_time_.probe_time)
     return;
   coarse_time_ = {{reply.bound.sink_generation, reply.bound.era, reply.received_at},
                   reply.probe_sent_at,

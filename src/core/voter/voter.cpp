@@ -79,7 +79,7 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
           },
           [&](const ClockProbe& probe) {
             // The sink probes only while it starts.
-            if (origin.node == context_.rig.get_sink()) command_client_.send_registers();
+            if (context_.rig.is_sink(origin.node)) command_client_.send_registers();
             clock_.answer_probe(origin, probe, raft_.get_clock_recovery_state(),
                                 context_.now < forced_until_);
           },
@@ -117,7 +117,7 @@ void Voter::handle_release_report(const Origin& origin, const ReleaseReport& rep
   const auto leader = raft_.get_leader();
   if (sequencer_) {
     sequencer_->receive_report(origin.node, report);
-  } else if (leader && leader != context_.id && origin.node == context_.rig.get_sink()) {
+  } else if (leader && leader != context_.id && context_.rig.is_sink(origin.node)) {
     context_.send_message(*leader, report);
   }
 }
@@ -126,7 +126,7 @@ void Voter::handle_media_report(const Origin& origin, const MediaReport& report)
   media_table_.merge_report(report);
   // A leader that releases through this voter does not hear the sink.
   const auto leader = raft_.get_leader();
-  if (leader && leader != context_.id && origin.node == context_.rig.get_sink() &&
+  if (leader && leader != context_.id && context_.rig.is_sink(origin.node) &&
       context_.now - std::min(relay_time_, origin.arrival) < kMaxRelayAge)
     context_.send_message(*leader, report, Delivery::kDeferred);
 }

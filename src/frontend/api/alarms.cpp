@@ -48,7 +48,7 @@ void add_voter_alarm(const ClusterStatus& status, NodeId node, const Rig& rig,
 Alarm make_cue_log_alarm(const ClusterStatus& status, NodeId node, const Rig& rig) {
   // The sink reads its log only when it starts. After a write error, a restart could lose entries.
   const bool may_block_election =
-      !status.leader && (node == rig.get_sink() ? !status.presenting : is_recovering(status));
+      !status.leader && (rig.is_sink(node) ? !status.presenting : is_recovering(status));
   if (may_block_election) {
     return {"cue_log_failing",
             "The sink cannot read or write its copy of the cue log, which the voters may need. If "
@@ -260,7 +260,7 @@ std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node, const R
     add_surface_alarms(status, rig, alarms);
     add_standby_alarm(status, rig, alarms);
     add_media_alarms(status, rig, alarms);
-  } else if (node == rig.get_sink()) {
+  } else if (rig.is_sink(node)) {
     alarms.push_back({"sink_not_presenting",
                       "The sink is waiting for the show time or the cue log. Start or reconnect "
                       "the voters."});

@@ -180,7 +180,7 @@ struct ControlHub::State {
 
 ControlHub::ControlHub(const Rig& rig, NodeId node, ControlHubOptions options)
     : rig_(rig), node_(node), state_(std::make_unique<State>(rig, std::move(options))) {
-  if (node != rig.get_sink()) state_->asset_thread.emplace(*this, "assets");
+  if (!rig.is_sink(node)) state_->asset_thread.emplace(*this, "assets");
   if (!state_->options.read_staged_media) return;
   state_->name_reader.emplace(state_->io_context, state_->options.read_staged_media,
                               [&state = *state_](const StagedMedia& media) {

@@ -116,7 +116,7 @@ std::string format_metrics(const ClusterStatus& status, const ReplyCounters& cou
   MetricWriter writer;
   write_cluster(status, node, list_alarms(status, node, rig, asset_alarm), writer);
   if (status.presenting) write_surfaces(status, rig, writer);
-  if (node != rig.get_sink()) write_replies(counters, writer);
+  if (!rig.is_sink(node)) write_replies(counters, writer);
   return std::move(writer.text);
 }
 

@@ -539,9 +539,9 @@ Result<HttpResponse> ClusterClient::call_node(NodeId node, std::string_view path
                                               const std::stop_token& stop) const {
   const auto& server = locator_.locate_node(node);
   // The sink answers at once, and a mute must soon try the voters instead.
-  const auto timeout = body && node != config_.rig.get_sink() ? kPostTimeout : kGetTimeout;
+  const auto timeout = body && !config_.rig.is_sink(node) ? kPostTimeout : kGetTimeout;
   // Another voter can replace one whose name is slow, but the sink may be the only node left.
-  const auto lookup_timeout = node == config_.rig.get_sink() ? kSinkLookupTimeout : timeout;
+  const auto lookup_timeout = config_.rig.is_sink(node) ? kSinkLookupTimeout : timeout;
   HttpCall call{server.host,
                 resolve_rig_host(config_, server.host, server.http_port, lookup_timeout, stop),
                 path,
@@ -556,7 +556,7 @@ Result<HttpResponse> ClusterClient::call_node(NodeId node, std::string_view path
   locator_.refresh_location(node);
   const auto& successor = locator_.locate_node(node);
   // A POST to a voter may have run, which a refusal by the successor would hide from the caller.
-  const bool is_repeatable = !call.body || node == config_.rig.get_sink();
+  const bool is_repeatable = !call.body || config_.rig.is_sink(node);
   if (successor.id == server.id || !is_repeatable) return response;
   call.host = successor.host;
   call.address =

@@ -132,7 +132,7 @@ Result<HostTable> assign_node(const ClusterConfig& config, NodeId node, NodeId e
   const auto inspection = inspect_successor(client, config, node, endpoint);
   if (!inspection) return tl::unexpected(inspection.error());
   // The stage is dark while the sink is replaced, so only check_replaceable waits then.
-  if (node != config.rig.get_sink()) wait_for_failure_detection(read_monotonic_clock() - start);
+  if (!config.rig.is_sink(node)) wait_for_failure_detection(read_monotonic_clock() - start);
   const auto status = wait_for_majority_without(client, config.rig, node);
   if (!status) return tl::unexpected(status.error());
   if (const auto result =
@@ -149,7 +149,7 @@ Result<HostTable> assign_node(const ClusterConfig& config, NodeId node, NodeId e
 Result<> check_replaceable(const ClusterClient& client, const Rig& rig, VoterSet healthy_voters,
                            NodeId node) {
   if (rig.get_role(node) == Role::kVoter) return {};
-  if (node == rig.get_sink()) {
+  if (rig.is_sink(node)) {
     if (!poll_until([&] { return is_sink_connected(client, rig, healthy_voters); },
                     kMinDarkDuration))
       return {};

@@ -136,7 +136,7 @@ Result<ClusterStatus> SupervisedCluster::check_health() const {
                         rig.get_node_name(node), status->ready, voter_count, standby_count);
     }
     // A leader that has just resumed can still report its old term.
-    if (node != rig.get_sink() && !statuses.empty() && status->term != statuses.front().term) {
+    if (!rig.is_sink(node) && !statuses.empty() && status->term != statuses.front().term) {
       return make_error("the voters report different terms");
     }
     statuses.push_back(*std::move(status));
