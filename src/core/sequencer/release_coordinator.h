@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+
+#include "clock/clock_follower.h"
+#include "consensus/voter_store.h"
+#include "sequencer/sink_link.h"
+#include "sequencer/stamping.h"
+
+namespace cuelock {
+
+/// The leader's exchange with the sink for one term: release, acknowledge, reschedule.
+///
+/// The leader may move or refuse an entry only if the sink has not released it and never will. A
+/// round establishes that: the sink's first report of a round is a promise to ignore lower rounds,
+/// and this round releases nothing below the Reschedule that the leader appends in response. If
+/// the sink does not know its release, every entry that may have been released keeps its frame.
+class ReleaseCoordinator {
+ public:
+  /// `release_index` is the highest release that this voter has heard of and has in its log.
+  ReleaseCoordinator(NodeContext& context, VoterStore& store, VoterStateMachine& state_machine,
+                     const ClockFollower& clock, LogIndex release_index,
+                     std::function<StampInputs()> get_stamp_inputs);
+
+  /// Requires that the log has `report.release`.
+  void receive_report(NodeId sender, const ReleaseReport& report);
+  /// The request at `index` is decided without an Outcome. Its answer waits for its release.
+  void add_untimed_request(LogIndex index) { untimed_index_ = index; }
+  void poll(LogIndex commit_index, VoterSet healthy_voters);
+
+  [[nodiscard]] Term get_term() const { return request_.round.term; }
+  [[nodiscard]] bool is_accepting() const;
+  [[nodiscard]] LogIndex get_release_index() const { return release_index_; }
+  [[nodiscard]] const SurfaceSet& get_dark_surfaces() const { return dark_surfaces_; }
+
+ private:
+  [[nodiscard]] bool is_round_open() const { return request_.sink_incarnation != Incarnation(); }
+  [[nodiscard]] bool is_clock_current() const;
+  [[nodiscard]] bool is_clock_behind_log() const;
+
+  void start_round();
+  /// The highest index that the predecessors of a sink without a marker may have released.
+  [[nodiscard]] LogIndex find_release_limit(const ReleaseReport& report) const;
+  void append_reschedule(const ReleaseReport& report);
+  void append_outcome(Outcome outcome);
+  void update_optional_surfaces();
+  void check_unreleased_requests();
+
+  NodeContext& context_;
+  VoterStore& store_;
+  VoterStateMachine& state_machine_;
+  const ClockFollower& clock_;
+  std::function<StampInputs()> get_stamp_inputs_;
+  SinkLink link_;
+  /// The state of the current round, in the form in which the sink receives it.
+  ReleaseRequest request_;
+  LogIndex release_index_;
+  /// No sink has been permitted to release a higher index.
+  LogIndex offered_index_ = store_.get_log().get_last_index();
+  /// `request_.limit` reflects the committed entries up to here.
+  LogIndex scanned_index_;
+  LogIndex untimed_index_;
+  int miss_count_ = 0;
+
+  std::int64_t report_sequence_ = 0;
+  ShowTime sink_clock_era_;
+  std::int64_t sink_generation_ = 0;
+  SurfaceSet dark_surfaces_;
+  LocalTime presenting_time_ = kDistantPast;
+};
+
+}  // namespace cuelock

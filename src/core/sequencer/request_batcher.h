@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "model/node.h"
+
+namespace cuelock {
+
+/// The requests that wait at the leader. It decides when to stamp them, and how many in one step.
+class RequestBatcher {
+ public:
+  RequestBatcher(NodeContext& context, const Log& log) : context_(context), log_(log) {}
+
+  /// Drops `requests` if too many are queued or undecided.
+  void add_requests(ForwardedRequests requests, std::size_t undecided_count);
+  /// For requests that were taken before their predecessors.
+  void requeue_requests(ForwardedRequests requests);
+  void clear() { queued_requests_.clear(); }
+  [[nodiscard]] bool is_batch_due(LogIndex commit_index, LogIndex release_index);
+  /// Passes each message of the batch to `stamp`, which returns the number of its actions.
+  void take_batch(const std::function<std::size_t(const ForwardedRequests&)>& stamp);
+
+  [[nodiscard]] bool has_request_before(ShowFrame frame) const {
+    return !queued_requests_.empty() && queued_requests_.front().received_frame < frame;
+  }
+
+ private:
+  NodeContext& context_;
+  const Log& log_;
+  std::deque<ForwardedRequests> queued_requests_;
+  std::size_t queued_count_ = 0;
+  /// By voter process, the sequence number of its last panic that arrived past the queue's limit.
+  std::map<Incarnation, std::int64_t> panic_sequences_;
+  LocalTime first_queued_time_;
+  LocalTime last_queued_time_;
+  /// Of the last two batches: the last index, and the end of the wait for its release.
+  std::array<std::pair<LogIndex, LocalTime>, 2> recent_batches_;
+  LocalTime next_batch_time_ = kDistantPast;
+  /// When the batches so far would end at the sustained rate.
+  LocalTime sustained_time_ = kDistantPast;
+};
+
+}  // namespace cuelock
