@@ -122,25 +122,46 @@ void Cluster::send_message(Host& sender, const OutgoingMessage& outgoing) {
   const auto& [destination, message, delivery] = outgoing;
   const auto source = sender.get_id();
   CUELOCK_INVARIANT(destination != source && destination.value < nodes_.size());
-  const auto arrivals = network_.route_message(source, destination, *message,
-                                               std::max(get_time(), sender.get_pause_end()));
-  for (const auto arrival : arrivals) {
-    if (delivery == Delivery::kProbe) {
-      scheduler_.schedule_task(arrival - get_time(),
-                               [this, source, outgoing] { return_probe(source, outgoing); });
-    }
-    const auto deliver_to = [&](Host& host) {
-      if (host.get_id() != outgoing.destination || !sender.has_route_to(host)) return;
-      host.enqueue_message(arrival, source, sender.get_incarnation(), outgoing.message,
-                           outgoing.delivery);
-    };
-    deliver_to(get_host(destination));
-    for (const auto& duplicate : std::span(hosts_).subspan(nodes_.size())) deliver_to(*duplicate);
+  auto& queues = network_.get_queues();
+  std::optional<Transmission> transmission;
+  std::optional departure = get_time();
+  if (queues.get_packet_cost() > Duration()) {
+    transmission = queues.measure_message(message);
+    departure = network_.pass_queue(source, destination, Direction::kSent, *transmission);
   }
+  Network::ArrivalTimes arrivals;
+  if (departure) {
+    const auto pause = std::max(sender.get_pause_end() - get_time(), Duration());
+    arrivals = network_.route_message(source, destination, *message, *departure + pause,
+                                      pause > Duration());
+  }
+  for (const auto arrival : arrivals) deliver_message(sender, outgoing, arrival, transmission);
   const auto arrival = arrivals.empty() ? std::nullopt : std::optional(arrivals.front());
   for (auto* observer : observers_) {
     observer->observe_message(source, destination, *message, arrival);
   }
+}
+
+void Cluster::deliver_message(const Host& sender, const OutgoingMessage& outgoing,
+                              GlobalTime arrival, const std::optional<Transmission>& transmission) {
+  const auto source = sender.get_id();
+  if (outgoing.delivery == Delivery::kProbe) {
+    scheduler_.schedule_task(arrival - get_time(),
+                             [this, source, outgoing] { return_probe(source, outgoing); });
+  }
+  const auto deliver_to = [&, incarnation = sender.get_incarnation()](Host& host) {
+    if (host.get_id() != outgoing.destination || !sender.has_route_to(host)) return;
+    if (!transmission)
+      return host.enqueue_message(arrival, source, incarnation, outgoing.message,
+                                  outgoing.delivery);
+    scheduler_.schedule_task(arrival - get_time(), [=, this, &host] {
+      if (const auto end =
+              network_.pass_queue(source, host.get_id(), Direction::kReceived, *transmission))
+        host.enqueue_message(*end, source, incarnation, outgoing.message, outgoing.delivery);
+    });
+  };
+  deliver_to(get_host(outgoing.destination));
+  for (const auto& duplicate : std::span(hosts_).subspan(nodes_.size())) deliver_to(*duplicate);
 }
 
 const Attempt& Cluster::submit_request(NodeId voter, Request request, Duration uncertainty,
@@ -190,6 +211,13 @@ Host& Cluster::get_duplicate_host(NodeId player) {
     if (duplicate->get_id() == player) return *duplicate;
   }
   return *hosts_.emplace_back(std::make_unique<Host>(scheduler_, random_, rig_, player));
+}
+
+void Cluster::apply_profile(const NetworkProfile& profile) {
+  network_.set_profile(profile);
+  network_.add_fault(nodes_, nodes_, {.filter = [](const Message& /*message*/) { return false; }});
+  for (const auto& host : hosts_)
+    host->get_disk().delay_syncs(profile.sync_duration, profile.sync_duration);
 }
 
 void Cluster::clear_faults() {

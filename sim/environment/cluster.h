@@ -43,6 +43,8 @@ class Cluster {
   void drop_announcements(Duration duration) { announcement_loss_end_ = get_time() + duration; }
   /// Otherwise a sink that discards its release and restarts itself is a violation.
   void permit_lost_release() { is_lost_release_permitted_ = true; }
+  /// It counts as a fault of every link and disk, so the timing checks wait for `clear_faults`.
+  void apply_profile(const NetworkProfile& profile);
   /// Ends the link and disk faults, stops the duplicate hosts and starts every other process.
   void clear_faults();
   /// Tells the observers about an injected fault.
@@ -77,6 +79,9 @@ class Cluster {
  private:
   void poll_host(Host& host);
   void send_message(Host& sender, const OutgoingMessage& outgoing);
+  /// The first datagram reaches the destination's queue at `arrival`.
+  void deliver_message(const Host& sender, const OutgoingMessage& outgoing, GlobalTime arrival,
+                       const std::optional<Transmission>& transmission);
   /// Models the ICMP error for a probe that arrives at a closed port.
   void return_probe(NodeId source, const OutgoingMessage& probe);
   void deliver_reply(const AttemptReply& answer, bool addressed_old_sink);

@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kMinLatency = 20us;
 constexpr Duration kMaxLatency = 400us;
 constexpr Duration kMinFaultDelay = 200us;
+/// A longer wait in a host's queue disrupts the link, as a delay by a fault does.
+constexpr Duration kTolerableQueueWait = 3ms;
 
 }  // namespace
 
@@ -18,6 +20,7 @@ Network::Network(const Scheduler& scheduler, Random& random, std::size_t node_co
     : scheduler_(scheduler),
       random_(random),
       max_latency_(random.draw_duration(kMinLatency, kMaxLatency)),
+      queues_(scheduler, node_count),
       links_(node_count, std::vector<Link>(node_count)) {}
 
 void Network::add_fault(const NodeList& sources, const NodeList& destinations,
@@ -41,7 +44,28 @@ void Network::add_two_way_fault(const NodeList& left, const NodeList& right, con
   add_fault(right, left, fault, duration);
 }
 
+void Network::set_profile(const NetworkProfile& profile) {
+  profile_ = profile;
+  queues_.set_packet_cost(profile.packet_cost);
+}
+
+std::optional<GlobalTime> Network::pass_queue(NodeId source, NodeId destination,
+                                              Direction direction,
+                                              const Transmission& transmission) {
+  const bool is_sent = direction == Direction::kSent;
+  const auto start =
+      queues_.enqueue_datagrams(is_sent ? source : destination, direction, transmission);
+  const auto wait_end = start.value_or(scheduler_.get_time() + HostQueues::kMaxWait);
+  auto& link = links_[source.value][destination.value];
+  if (wait_end > scheduler_.get_time() + kTolerableQueueWait)
+    link.disruption_end = std::max(link.disruption_end, wait_end);
+  if (!start) return std::nullopt;
+  // The destination receives the first datagrams while the source sends the later ones.
+  return *start + ((is_sent ? 1 : transmission.datagram_count) * queues_.get_packet_cost());
+}
+
 void Network::clear_faults() {
+  if (std::exchange(profile_, std::nullopt)) queues_.set_packet_cost({});
   const auto now = scheduler_.get_time();
   fault_end_ = std::min(fault_end_, now);
   for (auto& outgoing_links : links_) {
@@ -53,12 +77,15 @@ void Network::clear_faults() {
 }
 
 Network::ArrivalTimes Network::route_message(NodeId source, NodeId destination,
-                                             const Message& message, GlobalTime departure) {
+                                             const Message& message, GlobalTime departure,
+                                             bool is_sender_paused) {
   auto& link = links_[source.value][destination.value];
-  const auto latency = random_.draw_duration(kMinLatency, max_latency_);
+  const auto latency =
+      profile_ ? profile_->delay + random_.draw_exponential_duration(profile_->mean_jitter)
+               : random_.draw_duration(kMinLatency, max_latency_);
   auto arrival = std::max(departure + latency, link.last_arrival);
   // A message held by a paused sender must not delay those of a process that replaces it.
-  if (departure == scheduler_.get_time()) link.last_arrival = arrival;
+  if (!is_sender_paused) link.last_arrival = arrival;
   if (link.faults.empty()) return {arrival};
 
   std::erase_if(link.faults,

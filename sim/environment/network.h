@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/message.h"
+#include "sim/environment/host_queues.h"
 #include "sim/environment/random.h"
 #include "sim/environment/scheduler.h"
 
@@ -36,6 +37,19 @@ inline constexpr std::int64_t kTolerableLossPercent = 10;
 
 inline const LinkFault kLinkDown{.loss_percent = 100};
 
+/// An environment that is slower than the timing checks assume.
+struct NetworkProfile {
+  /// One way, between two hosts' queues. An exponential jitter is added.
+  Duration delay;
+  Duration mean_jitter;
+  /// See HostQueues.
+  Duration packet_cost;
+  Duration sync_duration;
+};
+
+/// As measured between separate virtual machines.
+inline constexpr NetworkProfile kSlowNetwork{800us, 200us, 20us, 800us};
+
 /// Decides whether and when each message arrives. Faults may overlap, and end by themselves.
 class Network {
  public:
@@ -48,12 +62,22 @@ class Network {
                  Duration duration = kForever);
   void add_two_way_fault(const NodeList& left, const NodeList& right, const LinkFault& fault,
                          Duration duration = kForever);
+  /// Replaces the latency and the packet cost until `clear_faults`.
+  void set_profile(const NetworkProfile& profile);
   /// Messages that are already delayed keep their arrival times.
   void clear_faults();
 
+  [[nodiscard]] HostQueues& get_queues() { return queues_; }
+  /// Passes a message through the queue of its source or its destination. Returns when the source
+  /// has sent the first datagram or the destination has received the last, unless it is dropped.
+  [[nodiscard]] std::optional<GlobalTime> pass_queue(NodeId source, NodeId destination,
+                                                     Direction direction,
+                                                     const Transmission& transmission);
+
   /// No element if the message is lost, and two if it is duplicated.
   [[nodiscard]] ArrivalTimes route_message(NodeId source, NodeId destination,
-                                           const Message& message, GlobalTime departure);
+                                           const Message& message, GlobalTime departure,
+                                           bool is_sender_paused = false);
 
   /// True if the link has dropped every message from `start` until now.
   [[nodiscard]] bool is_down_since(NodeId source, NodeId destination, GlobalTime start) const;
@@ -83,6 +107,8 @@ class Network {
   const Scheduler& scheduler_;
   Random& random_;
   Duration max_latency_;
+  std::optional<NetworkProfile> profile_;
+  HostQueues queues_;
   std::vector<std::vector<Link>> links_;  ///< Indexed by source, then destination.
   GlobalTime fault_end_;
 };

@@ -46,6 +46,21 @@ class Random {
     return draw_duration(lower, std::min(2 * lower, maximum));
   }
 
+  /// Exponentially distributed: von Neumann's method, which needs no floating point.
+  Duration draw_exponential_duration(Duration mean) {
+    for (Duration whole{};; whole += mean) {
+      const auto first = draw_word();
+      bool is_odd_run = true;
+      for (auto last = first, next = draw_word(); next < last; next = draw_word()) {
+        last = next;
+        is_odd_run = !is_odd_run;
+      }
+      if (is_odd_run)
+        return whole +
+               Duration(static_cast<std::int64_t>((__int128_t{first} * mean.count()) >> 64U));
+    }
+  }
+
   template <typename Range>
   auto draw_element(const Range& range) {
     return range[draw_index(std::size(range))];

@@ -5,8 +5,9 @@
 
 namespace cuelock::sim {
 
-void Scenario::start_cluster(Rig rig) {
-  cluster_ = &simulation_.emplace(std::move(rig), 1).get_cluster();
+void Scenario::start_cluster(Rig rig, const std::optional<NetworkProfile>& profile,
+                             std::uint64_t seed) {
+  cluster_ = &simulation_.emplace(std::move(rig), seed).get_cluster();
   cluster_->add_observer(*this);
   cluster_->add_observer(ticks_);
   if (std::getenv("CUELOCK_TRACE") != nullptr) tracer_.emplace(*cluster_, std::cout);
@@ -14,6 +15,7 @@ void Scenario::start_cluster(Rig rig) {
   voters_ = cluster_->get_voters();
   players_ = cluster_->get_rig().list_nodes(Role::kPlayer);
   sink_ = cluster_->get_rig().get_sink();
+  if (profile) cluster_->apply_profile(*profile);
   cluster_->start_processes();
   advance_time(kRecoveryTimeout);
   blank_count_ = 0;

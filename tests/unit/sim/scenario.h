@@ -28,8 +28,10 @@ MATCHER_P(is_refused, reason, "") {
 /// is healed, must make progress, and has its history verified. Set CUELOCK_TRACE for a trace.
 class Scenario : public testing::Test, private Observer {
  protected:
-  /// Starts every node and waits until the timing checks apply.
-  void start_cluster(Rig rig = make_rig(5, 2));
+  /// Starts every node and waits until the timing checks apply. With a `profile`, they apply only
+  /// after the test body, which must assert its own limits.
+  void start_cluster(Rig rig = make_rig(5, 2), const std::optional<NetworkProfile>& profile = {},
+                     std::uint64_t seed = 1);
   void TearDown() override;
 
   void advance_time(Duration duration) { cluster_->advance_time(duration); }

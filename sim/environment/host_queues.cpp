@@ -1,0 +1,41 @@
+#include "sim/environment/host_queues.h"
+
+#include <boost/core/demangle.hpp>
+
+#include "wire/message_codec.h"
+#include "wire/secure_channel.h"
+
+namespace cuelock::sim {
+namespace {
+
+/// A fragment's header, hash and authentication tag take the rest of a datagram.
+constexpr std::int64_t kFragmentBytes = kMaxDatagramBytes - 66;
+
+template <typename Content>
+std::string_view get_type_name(const Content& /*content*/) {
+  static const auto kQualifiedName = boost::core::demangle(typeid(Content).name());
+  return std::string_view(kQualifiedName).substr(kQualifiedName.rfind(':') + 1);
+}
+
+}  // namespace
+
+Transmission HostQueues::measure_message(const std::shared_ptr<const Message>& message) {
+  if (std::exchange(measured_message_, message) != message) {
+    measured_transmission_ = {
+        std::visit([](const auto& content) { return get_type_name(content); }, *message),
+        (std::ssize(encode_message(*message)) + kFragmentBytes - 1) / kFragmentBytes};
+  }
+  return measured_transmission_;
+}
+
+std::optional<GlobalTime> HostQueues::enqueue_datagrams(NodeId node, Direction direction,
+                                                        const Transmission& transmission) {
+  counts_[node.value][{direction, transmission.message_type}] += transmission.datagram_count;
+  auto& idle_time = idle_times_[node.value];
+  const auto start = std::max(idle_time, scheduler_.get_time());
+  if (start >= scheduler_.get_time() + kMaxWait) return std::nullopt;
+  idle_time = start + (transmission.datagram_count * packet_cost_);
+  return start;
+}
+
+}  // namespace cuelock::sim

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "model/message.h"
+#include "sim/environment/scheduler.h"
+
+namespace cuelock::sim {
+
+enum class Direction : std::uint8_t { kSent, kReceived };
+
+/// By direction and message type.
+using DatagramCounts = std::map<std::pair<Direction, std::string_view>, std::int64_t>;
+
+/// The datagrams of one message.
+struct Transmission {
+  std::string_view message_type;
+  std::int64_t datagram_count = 1;
+};
+
+/// One FIFO queue per node, which spends `packet_cost` on each datagram that it sends or receives.
+class HostQueues {
+ public:
+  /// A queue drops a message that would wait longer.
+  static constexpr Duration kMaxWait = 100ms;
+
+  HostQueues(const Scheduler& scheduler, std::size_t node_count)
+      : scheduler_(scheduler), idle_times_(node_count), counts_(node_count) {}
+
+  /// With a `packet_cost` of 0, messages bypass the queues and are not counted.
+  void set_packet_cost(Duration packet_cost) { packet_cost_ = packet_cost; }
+  [[nodiscard]] Duration get_packet_cost() const { return packet_cost_; }
+
+  /// Encodes `message`, once for consecutive calls of a multicast.
+  [[nodiscard]] Transmission measure_message(const std::shared_ptr<const Message>& message);
+  /// Returns when `node` starts on the first datagram, or nothing if its queue is full.
+  [[nodiscard]] std::optional<GlobalTime> enqueue_datagrams(NodeId node, Direction direction,
+                                                            const Transmission& transmission);
+
+  /// Includes the datagrams that a full queue dropped.
+  [[nodiscard]] const DatagramCounts& get_counts(NodeId node) const { return counts_[node.value]; }
+  void reset_counts() { counts_.assign(counts_.size(), {}); }
+
+ private:
+  const Scheduler& scheduler_;
+  Duration packet_cost_{};
+  std::vector<GlobalTime> idle_times_;
+  std::vector<DatagramCounts> counts_;
+  std::shared_ptr<const Message> measured_message_;
+  Transmission measured_transmission_;
+};
+
+}  // namespace cuelock::sim

@@ -1,0 +1,157 @@
+#include "sim/open_loop_load.h"
+
+#include "wire/operation_codec.h"
+
+namespace cuelock::sim {
+namespace {
+
+constexpr std::size_t kLoadConsoleCount = 6;
+constexpr Duration kReleaseSampleInterval = 100us;
+
+Percentiles compute_percentiles(std::vector<Duration> samples) {
+  if (samples.empty()) return {};
+  std::ranges::sort(samples);
+  return {samples[samples.size() / 2], samples[samples.size() * 99 / 100]};
+}
+
+std::string format_percentiles(const Percentiles& percentiles) {
+  return fmt::format("{:.1f}/{:.1f}", percentiles.p50 / 1.0ms, percentiles.p99 / 1.0ms);
+}
+
+}  // namespace
+
+std::string format_load_result(const LoadResult& result) {
+  return fmt::format(
+      "cues={} on_time={:.2f}% max_deferral={} run_per_s={:.0f} unacknowledged={} unconfirmed={} "
+      "blank={} takeovers={} reschedules={} elections={} release_ms={} acknowledgement_ms={} "
+      "sink_datagrams={:.2f} ({})",
+      result.cue_count, result.on_time_percent, result.max_deferral_frames, result.run_rate,
+      result.unacknowledged_count, result.unconfirmed_count, result.blank_count,
+      result.takeover_count, result.reschedule_count, result.election_count,
+      format_percentiles(result.release_latency),
+      format_percentiles(result.acknowledgement_latency), result.sink_datagram_rate,
+      result.sink_datagram_rates);
+}
+
+OpenLoopLoad::OpenLoopLoad(Cluster& cluster, Duration duration, std::uint64_t seed,
+                           const SurfaceSet& excluded_surfaces)
+    : cluster_(cluster),
+      rig_(cluster.get_rig()),
+      duration_(duration),
+      surfaces_(rig_.get_all_surfaces() - excluded_surfaces),
+      random_(seed),
+      workload_(rig_, seed) {
+  cluster.add_observer(*this);
+}
+
+void OpenLoopLoad::add_stream(std::int64_t cues_per_second) {
+  for (auto count = cues_per_second * duration_ / 1s; count > 0; --count) {
+    const auto delay = random_.draw_duration(0s, duration_);
+    schedule_cue(delay, random_.draw_index(kLoadConsoleCount));
+  }
+}
+
+void OpenLoopLoad::add_bursts(std::int64_t cue_count, Duration interval, Duration spread) {
+  for (Duration start{}; start + interval <= duration_; start += interval) {
+    const auto delay = start + random_.draw_duration(0s, rig_.frame_rate.get_period());
+    for (std::int64_t index = 0; index < cue_count; ++index)
+      schedule_cue(delay + random_.draw_duration(0s, spread), index % kLoadConsoleCount);
+  }
+}
+
+void OpenLoopLoad::schedule_cue(Duration delay, std::size_t console_index) {
+  cluster_.get_scheduler().schedule_task(delay, [this, console_index] {
+    auto request = workload_.generate_cue();
+    request.console = fmt::format("console-{}", console_index);
+    for (auto& action : std::get<Cue>(request.command).actions) {
+      action.surfaces = action.surfaces - (rig_.get_all_surfaces() - surfaces_);
+      if (action.surfaces.empty()) action.surfaces.insert(surfaces_.to_vector().front());
+    }
+    const auto& voters = cluster_.get_voters();
+    attempts_.push_back(
+        &cluster_.submit_request(voters[console_index % voters.size()], std::move(request)));
+  });
+}
+
+void OpenLoopLoad::observe_tick(const ClosedTick& tick) {
+  result_.blank_count += std::ssize(surfaces_.to_vector());
+  for (const auto& classified : tick.records) {
+    const auto surface = rig_.get_surface(classified.player);
+    if (classified.verdict != Verdict::kPresented || !surfaces_.contains(surface)) continue;
+    --result_.blank_count;
+    auto& on_air = on_air_players_.try_emplace(surface, classified.player).first->second;
+    if (std::exchange(on_air, classified.player) != classified.player) ++result_.takeover_count;
+  }
+}
+
+void OpenLoopLoad::advance_and_sample() {
+  cluster_.advance_time(kReleaseSampleInterval);
+  release_times_.try_emplace(cluster_.get_host(rig_.get_sink()).get_status().release_index,
+                             cluster_.get_time());
+}
+
+LoadResult OpenLoopLoad::run_load() {
+  const auto start = cluster_.get_time();
+  const auto first_index = cluster_.get_host(rig_.get_sink()).get_status().release_index + 1;
+  cluster_.get_network().get_queues().reset_counts();
+  while (cluster_.get_time() < start + duration_) advance_and_sample();
+  summarize_datagrams();
+  for (const auto* attempt : attempts_) {
+    while (!attempt->reply) advance_and_sample();
+  }
+  cluster_.advance_time(rig_.lead_frames * rig_.frame_rate.get_period());
+  summarize_replies(start);
+
+  const auto voter = cluster_.find_leader().value_or(NodeId());
+  const auto& log = cluster_.get_host(voter).get_disk().get_synced_log().log;
+  for (auto index = first_index; index <= log.get_last_index(); ++index) {
+    const auto entry = log.get_entry(index);
+    if (std::holds_alternative<Reschedule>(decode_entry(entry))) ++result_.reschedule_count;
+    if (entry.term != log.get_position(index - 1).term) ++result_.election_count;
+  }
+  return result_;
+}
+
+void OpenLoopLoad::summarize_datagrams() {
+  const auto surface_tick_count =
+      static_cast<double>(std::ssize(rig_.surfaces) * rig_.frame_rate.count_frames(duration_));
+  for (const auto& [key, count] : cluster_.get_network().get_queues().get_counts(rig_.get_sink())) {
+    const auto rate = static_cast<double>(count) / surface_tick_count;
+    result_.sink_datagram_rate += rate;
+    if (rate < 0.005) continue;
+    result_.sink_datagram_rates +=
+        fmt::format("{}{}:{}={:.2f}", result_.sink_datagram_rates.empty() ? "" : " ",
+                    key.first == Direction::kSent ? "out" : "in", key.second, rate);
+  }
+}
+
+void OpenLoopLoad::summarize_replies(GlobalTime start) {
+  std::vector<Duration> release_latencies;
+  std::vector<Duration> acknowledgement_latencies;
+  auto end = start + duration_;
+  std::int64_t on_time_count = 0;
+  for (const auto* attempt : attempts_) {
+    const auto& reply = *attempt->reply;
+    if (reply.status == ReplyStatus::kUnconfirmed) ++result_.unconfirmed_count;
+    if (reply.status != ReplyStatus::kAcknowledged) continue;
+    if (reply.assigned_frame == reply.requested_frame) ++on_time_count;
+    result_.max_deferral_frames =
+        std::max(result_.max_deferral_frames, reply.assigned_frame - reply.requested_frame);
+    const auto release = release_times_.lower_bound(reply.log_index);
+    if (release == release_times_.end())
+      throw Violation("entry {} is acknowledged but not released", reply.log_index.value);
+    end = std::max(end, release->second);
+    release_latencies.push_back(release->second - attempt->sent_at);
+    acknowledgement_latencies.push_back(attempt->replied_at - attempt->sent_at);
+  }
+  result_.cue_count = std::ssize(attempts_);
+  result_.unacknowledged_count = result_.cue_count - std::ssize(release_latencies);
+  result_.on_time_percent =
+      100.0 * static_cast<double>(on_time_count) / static_cast<double>(result_.cue_count);
+  result_.run_rate = static_cast<double>(release_latencies.size()) /
+                     std::chrono::duration<double>(end - start).count();
+  result_.release_latency = compute_percentiles(std::move(release_latencies));
+  result_.acknowledgement_latency = compute_percentiles(std::move(acknowledgement_latencies));
+}
+
+}  // namespace cuelock::sim
