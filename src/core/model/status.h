@@ -81,6 +81,13 @@ struct PlayerMedia {
 };
 
 /// What one voter or the sink knows about the cluster.
+/// The datagrams of one message type since the start of a node.
+struct DatagramCount {
+  std::string_view message_type;
+  std::int64_t received_count = 0;
+  std::int64_t sent_count = 0;
+};
+
 struct ClusterStatus {
   /// A cue for all surfaces would be accepted.
   bool ready = false;
@@ -121,6 +128,8 @@ struct ClusterStatus {
   RecentMisses misses;
   /// Set on voters.
   std::optional<ShowStatus> show;
+  /// Set by the daemon, for the metrics only.
+  std::vector<DatagramCount> datagram_counts;
 
   /// Sets `ready` and `redundant` from the other fields and whether the leader accepts cues.
   void derive_readiness(const Rig& rig, bool accepting);

@@ -50,6 +50,7 @@ struct Route {
 
 inline constexpr std::string_view kCuesPath = "/v1/cues";
 inline constexpr std::string_view kStatusPath = "/v1/status";
+inline constexpr std::string_view kMetricsPath = "/metrics";
 
 inline constexpr auto kRoutes = std::to_array<Route>({
     {kCuesPath, Endpoint::kCues},
@@ -86,7 +87,7 @@ inline constexpr auto kRoutes = std::to_array<Route>({
     {"/v1/rig", Endpoint::kRig},
     {"/v1/openapi.json", Endpoint::kOpenApi},
     {"/v1/websocket", Endpoint::kWebSocket},
-    {"/metrics", Endpoint::kMetrics},
+    {kMetricsPath, Endpoint::kMetrics},
 });
 
 [[nodiscard]] constexpr const Route& get_route(Endpoint endpoint) {

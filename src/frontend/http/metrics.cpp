@@ -87,6 +87,14 @@ void write_surfaces(const ClusterStatus& status, const Rig& rig, MetricWriter& w
   }
 }
 
+void write_datagrams(const std::vector<DatagramCount>& counts, MetricWriter& writer) {
+  writer.begin_metric("datagrams_received_total", "counter", "Datagrams from other nodes.");
+  for (const auto& count : counts)
+    writer.add_sample("type", count.message_type, count.received_count);
+  writer.begin_metric("datagrams_sent_total", "counter", "Datagrams to other nodes.");
+  for (const auto& count : counts) writer.add_sample("type", count.message_type, count.sent_count);
+}
+
 void write_replies(const ReplyCounters& counters, MetricWriter& writer) {
   writer.begin_metric("replies_total", "counter", "Answers to the requests sent to this voter.");
   for (std::size_t index = 0; index < counters.status_counts.size(); ++index) {
@@ -116,6 +124,7 @@ std::string format_metrics(const ClusterStatus& status, const ReplyCounters& cou
   MetricWriter writer;
   write_cluster(status, node, list_alarms(status, node, rig, asset_alarm), writer);
   if (status.presenting) write_surfaces(status, rig, writer);
+  write_datagrams(status.datagram_counts, writer);
   if (!rig.is_sink(node)) write_replies(counters, writer);
   return std::move(writer.text);
 }

@@ -15,6 +15,10 @@ class EventLoop {
 
   [[nodiscard]] NodeContext& get_context() { return context_; }
   [[nodiscard]] MaintenanceServer& get_maintenance() { return maintenance_; }
+  [[nodiscard]] ClusterStatus add_datagram_counts(ClusterStatus status) const {
+    status.datagram_counts = messenger_.get_datagram_counts();
+    return status;
+  }
   /// A function with which any thread causes another step.
   [[nodiscard]] std::function<void()> make_waker() const {
     return [this] { notifier_.notify(); };

@@ -1,5 +1,6 @@
 #include "daemon/messenger.h"
 
+#include "daemon/message_types.h"
 #include "maintenance/local_endpoint.h"
 #include "system/clock.h"
 #include "wire/message_codec.h"
@@ -25,6 +26,7 @@ Messenger::Messenger(NodeContext& context, const SecureChannel::Key& key,
       deferred_socket_(get_deferred_address(addresses[context.id.value]), kMaxDatagramBytes),
       channel_(key, context.rig, context.id, context.incarnation),
       fallback_(std::move(fallback)) {
+  for (const auto& name : list_message_types()) datagram_counts_.push_back({name});
   if (context.rig.get_role(context.id) == Role::kVoter) {
     auto address = addresses[context.id.value];
     address.sin_port = 0;
@@ -80,12 +82,14 @@ void Messenger::handle_datagram(Node& node, std::string_view datagram, LocalTime
                                 Delivery delivery) {
   using enum SecureChannel::Disposition;
   const auto [disposition, sender, incarnation, bytes] = channel_.open_datagram(datagram);
+  const auto message = disposition == kMessage ? decode_message(bytes) : std::nullopt;
+  ++datagram_counts_[message ? message->index() : kOtherMessageType].received_count;
   switch (disposition) {
     case kMessage:
-      if (const auto message = decode_message(bytes))
-        node.receive_message({sender, incarnation, arrival, delivery}, *message);
+      if (message) node.receive_message({sender, incarnation, arrival, delivery}, *message);
       break;
     case kNeedsHandshake:
+      ++datagram_counts_[kOtherMessageType].sent_count;
       socket_.send_batch(get_route(sender, Delivery::kUrgent).address,
                          channel_.seal_handshake(sender, incarnation));
       break;
@@ -110,10 +114,10 @@ void Messenger::send_messages() {
   if (context_.outbox.empty()) return;
   std::vector<Route*> routes;
   const Message* previous = nullptr;
-  std::shared_ptr<const std::string> encoded;
+  std::shared_ptr<const EncodedMessage> encoded;
   for (const auto& [destination, message, delivery] : context_.outbox) {
     if (std::exchange(previous, message.get()) != message.get()) {
-      encoded = std::make_shared<const std::string>(encode_message(*message));
+      encoded = std::make_shared<const EncodedMessage>(message->index(), encode_message(*message));
     }
     auto& route = get_route(destination, delivery);
     if (!std::exchange(route.is_queued, true)) {
@@ -141,8 +145,12 @@ void Messenger::transmit_messages(Route& route) {
   route.is_queued = false;
   for (const auto& message : route.messages) {
     const bool continues_batch =
-        &message != &route.messages.back() && message->size() >= kMinPaddedBytes;
-    channel_.seal_message(route.destination, *message, continues_batch, send_buffer_);
+        &message != &route.messages.back() && message->bytes.size() >= kMinPaddedBytes;
+    const auto offset = std::ssize(send_buffer_);
+    channel_.seal_message(route.destination, message->bytes, continues_batch, send_buffer_);
+    // Every datagram but the last of a batch has the full size.
+    datagram_counts_[message->type_index].sent_count +=
+        1 + ((std::ssize(send_buffer_) - offset - 1) / std::int64_t{kMaxDatagramBytes});
     if (continues_batch) continue;
     route.socket->send_batch(route.address, send_buffer_);
     send_buffer_.clear();

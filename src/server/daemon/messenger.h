@@ -42,15 +42,24 @@ class Messenger {
     return probe_socket_ ? probe_socket_->get_descriptor() : -1;
   }
   [[nodiscard]] int get_descriptor() const { return socket_.get_descriptor(); }
+  /// Indexed like `list_message_types`.
+  [[nodiscard]] const std::vector<DatagramCount>& get_datagram_counts() const {
+    return datagram_counts_;
+  }
 
  private:
+  struct EncodedMessage {
+    std::size_t type_index = 0;
+    std::string bytes;
+  };
+
   struct Route {
     NodeId destination;
     sockaddr_in address;
     UdpSocket* socket = nullptr;
     /// The messages of the last flush that had any for this route. They are sent again if the peer
     /// turns out to have restarted, which saves the protocol a timeout.
-    std::vector<std::shared_ptr<const std::string>> messages;
+    std::vector<std::shared_ptr<const EncodedMessage>> messages;
     LocalTime flush_time;
     bool is_queued = false;
   };
@@ -74,6 +83,7 @@ class Messenger {
 
   std::deque<Route*> deferred_routes_;
   std::string send_buffer_;
+  std::vector<DatagramCount> datagram_counts_;
   LocalTime next_warning_time_ = kDistantPast;
 };
 

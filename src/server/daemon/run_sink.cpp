@@ -83,7 +83,7 @@ void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& lo
     if (sink.needs_restart() || needs_stored_log) loop.end_incarnation();
     log_misses(sink.take_new_misses(), config.rig);
     if (!sink.is_storing_command()) hub.deliver_replies(std::exchange(replies, {}));
-    if (input.status_requested) hub.deliver_status(sink.get_status());
+    if (input.status_requested) hub.deliver_status(loop.add_datagram_counts(sink.get_status()));
   });
   if (disk.has_read_timed_out()) return;
   // With its whole log, a restarted sink can serve players while no voter runs.

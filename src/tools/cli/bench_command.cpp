@@ -169,11 +169,11 @@ void add_bench_command(CLI::App& program) {
       ->check(CLI::ExistingDirectory.description(""));
   command
       .add_option("--duration", benchmark.duration_seconds,
-                  "Seconds of full_show, sustained_rate or each phase of console_flood")
+                  "Seconds of a scenario with a rate, of full_show, or of a phase of console_flood")
       ->check(CLI::Range(std::int64_t{1}, kMaxDurationSeconds));
   command
       .add_option("--rate", benchmark.cue_rate,
-                  "Cues per second in sustained_rate and console_flood")
+                  "Cues per second in stream, slow_surface, sustained_rate and console_flood")
       ->check(CLI::Range(std::int64_t{1}, kMaxCueRate));
   add_benchmark_options(command, benchmark);
   add_json_flag(command, arguments->json);

@@ -464,6 +464,14 @@ StatusResponse ClusterClient::request_status(NodeId node, const std::stop_token&
           true};
 }
 
+Result<std::string> ClusterClient::fetch_metrics(NodeId node) const {
+  return call_node(node, kMetricsPath).and_then([](HttpResponse response) -> Result<std::string> {
+    if (response.status != 200)
+      return make_error("{} has status {}", kMetricsPath, response.status);
+    return std::move(response.body);
+  });
+}
+
 StatusPoller ClusterClient::make_poller() const {
   return StatusPoller(std::bind_front(&ClusterClient::request_status, this));
 }

@@ -70,6 +70,8 @@ class ClusterClient {
 
   /// `node` is a voter or the sink.
   [[nodiscard]] Result<NodeStatus> fetch_status(NodeId node) const;
+  /// The Prometheus text of a voter or the sink.
+  [[nodiscard]] Result<std::string> fetch_metrics(NodeId node) const;
   /// From an admitted voter that knows a leader, preferably a healthy one that hears the sink.
   /// Otherwise from a recovering voter without one, whose alarm explains forced recovery, or from
   /// the first node that answers.

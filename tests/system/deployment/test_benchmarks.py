@@ -39,6 +39,20 @@ def test_scenario_measures_every_cue(cluster_directory, scenario, trial_count, c
     assert (figures["cues"], figures["unacked"]) == (cue_count, 0)
 
 
+@pytest.mark.parametrize(
+    "scenario, cue_count",
+    [("burst_consoles", 3 * BURST_SIZE), ("stream", 50), ("slow_surface", 50)],
+)
+def test_load_scenario_reports_the_cue_path(cluster_directory, scenario, cue_count):
+    options = ["--bursts", 3, "--rate", 50, "--duration", 1]
+    figures = run_scenario(cluster_directory, scenario, *options)
+    assert figures["cues"] == cue_count
+    assert figures["ran_per_s"] > 0
+    assert figures["sink_in"] > 1 and figures["sink_out"] > 0
+    if scenario == "slow_surface":
+        assert figures["defects"] > figures["blanks"]
+
+
 def test_sustained_rate_sends_rate_times_duration(cluster_directory, media_parent):
     options = ["--rate", 1000, "--duration", 2, "--media-in", media_parent]
     figures = run_scenario(cluster_directory, "sustained_rate", *options)

@@ -2,6 +2,7 @@
 
 #include "benchmark/results/benchmark_result.h"
 #include "benchmark/results/fault_evidence.h"
+#include "benchmark/results/load_counters.h"
 #include "benchmark/results/resource_usage.h"
 
 namespace cuelock {
@@ -100,6 +101,20 @@ TEST(ExitUsage, IsParsedFromTheLastUsageLine) {
   EXPECT_EQ(usage->total_cpu_time, 2ns);
   EXPECT_EQ(usage->uptime, 30s);
   EXPECT_FALSE(parse_exit_usage("[info] decode_cpu_ns=1 total_cpu_ns="));
+}
+
+TEST(LoadCounters, MetricIsSummedOverItsLabels) {
+  EXPECT_EQ(sum_metric("# HELP sent 9\nsent{type=\"A\"} 2\nsent{type=\"B\"} 1e+06\nsent_bytes 7\n",
+                       "sent"),
+            1'000'002);
+}
+
+TEST(LoadCounters, CoreTimesCoverOnlyTheGivenCores) {
+  const auto times = parse_core_times(
+      "cpu  9 9 9 9 9 9 9 9 9 9\ncpu1 1 0 0 6 0 0 0 3 5 0\ncpu10 9 9 9 9 9 9 9 9 9 9\n",
+      std::array{1});
+  EXPECT_EQ(times.steal_time, 3);
+  EXPECT_EQ(times.total_time, 10);
 }
 
 }  // namespace

@@ -59,5 +59,25 @@ TEST(Schedule, SpreadBurstSeparatesItsCues) {
   EXPECT_EQ(plan_two_bursts(5ms, false), (Shape{{0ms, 1}, {5ms, 1}, {110ms, 1}, {115ms, 1}}));
 }
 
+TEST(Schedule, BurstIsDividedEvenlyIntoArrays) {
+  Workload workload(make_test_rig(2), 1);
+  std::vector<std::size_t> sizes;
+  for (const auto& submission :
+       plan_load({.burst_size = 200, .as_array = true, .array_count = 6}, 20ms, workload)) {
+    sizes.push_back(submission.cues.size());
+  }
+  EXPECT_EQ(sizes, (std::vector<std::size_t>{34, 33, 33, 34, 33, 33}));
+}
+
+TEST(Schedule, StreamIsSortedAndCoversItsDuration) {
+  Workload workload(make_test_rig(2), 1);
+  const auto submissions = plan_stream(1000, 1s, workload);
+  ASSERT_EQ(submissions.size(), 1000);
+  EXPECT_TRUE(std::ranges::is_sorted(submissions, {}, &Submission::offset));
+  EXPECT_LT(submissions.front().offset, 10ms);
+  EXPECT_GT(submissions.back().offset, 990ms);
+  EXPECT_LE(submissions.back().offset, 1s);
+}
+
 }  // namespace
 }  // namespace cuelock

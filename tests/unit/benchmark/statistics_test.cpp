@@ -36,6 +36,13 @@ TEST(TickSummary, BlankOrLateTickIsDefective) {
   EXPECT_TRUE(summarize_tick(tick, rig).defective);
 }
 
+TEST(TickSummary, OnlyTheIgnoredSurfaceMayBeBlank) {
+  const auto rig = make_test_rig(2);
+  const ClosedTick tick{.records = {{.player = rig.get_player(SurfaceId(0), 0)}}};
+  EXPECT_EQ(summarize_tick(tick, rig, SurfaceId(1)).blank_count, 0);
+  EXPECT_EQ(summarize_tick(tick, rig, SurfaceId(0)).blank_count, 1);
+}
+
 /// Frame n starts at n × 20 ms.
 struct CueStatisticsTest : testing::Test {
   CueStatisticsTest() {
@@ -84,6 +91,17 @@ TEST_F(CueStatisticsTest, RefusalTimeoutAndUnconfirmedAreMisses) {
   EXPECT_EQ(statistics.refusal_latency.max, 5ms);
   EXPECT_EQ(statistics.acknowledged_count, 0);
   EXPECT_EQ(statistics.on_time_count, 0);
+}
+
+TEST_F(CueStatisticsTest, CountsDeferredAndRefusedCues) {
+  add_attempt("retried", 50ms, 55ms, Reply{.status = ReplyStatus::kRefused});
+  add_attempt("retried", 50ms, 60ms, make_acknowledgement(5)).reply->requested_frame = ShowFrame(5);
+  add_attempt("deferred", 50ms, 60ms, make_acknowledgement(6)).reply->requested_frame =
+      ShowFrame(5);
+  add_attempt("refused", 50ms, 55ms, Reply{.status = ReplyStatus::kRefused});
+  add_attempt("timeout", 50ms, 55ms, std::nullopt);
+  EXPECT_EQ(compute_statistics().deferred_count, 1);
+  EXPECT_EQ(compute_statistics().refused_count, 1);
 }
 
 TEST_F(CueStatisticsTest, DefectiveOrUnrecordedTickIsAMiss) {

@@ -77,5 +77,14 @@ TEST(ZipfSampler, MostFrequentIndexDependsOnTheSeed) {
   EXPECT_GT(indexes.size(), 1);
 }
 
+TEST(Workload, NoCueAddressesAnExcludedSurface) {
+  Workload workload(make_test_rig(3), 1);
+  workload.exclude_surface(SurfaceId(1));
+  SurfaceSet surfaces;
+  for (int count = 0; count < 100; ++count)
+    surfaces = surfaces | get_addressed_surfaces(workload.generate_cue());
+  EXPECT_EQ(surfaces, (SurfaceSet{SurfaceId(0), SurfaceId(2)}));
+}
+
 }  // namespace
 }  // namespace cuelock

@@ -63,22 +63,22 @@ BenchmarkResult Benchmark::finish_show(const TickObserver& tick_observer,
   write_evidence_files();
   const auto sink_offset = clock_offsets_.at(get_rig().get_sink().value);
   const auto observe_tick = [&](const ClosedTick& tick) {
-    auto& summary = ticks_[tick.tick] = summarize_tick(tick, get_rig());
+    auto& summary = ticks_[tick.tick] = summarize_tick(tick, get_rig(), excluded_surface_);
     summary.nominal_start -= sink_offset;
     evidence_.observe_tick(tick.presented_at - sink_offset, tick.records);
     if (tick_observer) tick_observer(tick);
   };
   const auto report = unwrap_result(verify_recording(
       get_config(), {.observe_tick = observe_tick, .observe_request = request_observer}));
-  const auto term_starts = status.term == initial_status_.term
-                               ? std::vector<LogPosition>()
-                               : read_term_starts(get_config(), initial_status_.release_index);
+  const auto log = read_latest_log(get_config());
+  const auto term_starts = list_term_starts(log, initial_status_.release_index);
   return {
       .report = report,
       .strict = options_.strict,
       .missing_evidence = evidence_.list_missing(report),
       .cues = compute_cue_statistics(history_.attempts, excluded_ids_, ticks_, get_rig()),
       .election_count = status.term - initial_status_.term,
+      .reschedule_count = count_reschedules(log, initial_status_.release_index),
       .spurious_election_costs =
           list_spurious_election_costs(term_starts, faults_, history_.attempts, ticks_, get_rig()),
       .duration = (status.show_frame.value() - initial_status_.show_frame.value()) *

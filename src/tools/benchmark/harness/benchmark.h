@@ -55,6 +55,8 @@ class Benchmark {
   [[nodiscard]] ShowFrame submit_cue(const Request& cue);
   /// The verifier still checks `cue`.
   void exclude_from_statistics(const Request& cue) { excluded_ids_.insert(cue.request_id); }
+  /// Its blanks do not make a cue late. The verifier still checks `surface`.
+  void exclude_from_statistics(SurfaceId surface) { excluded_surface_ = surface; }
   /// Spreads the consoles over the voters again, with connections for one burst.
   void reconnect_consoles() { reconnect_consoles(get_rig().list_nodes(Role::kVoter)); }
   void reconnect_consoles(const std::vector<NodeId>& voters);
@@ -99,6 +101,7 @@ class Benchmark {
 
   ClientHistory history_{.complete = true};
   std::unordered_set<std::string> excluded_ids_;
+  std::optional<SurfaceId> excluded_surface_;
   FaultEvidence evidence_;
   std::vector<InjectedFault> faults_;
   std::optional<SurfaceId> exempt_surface_;

@@ -51,8 +51,11 @@ void run_nft_script(Pipe input, const std::string& script) {
 void enter_private_network() {
   check_system_call(::access("/usr/sbin/nft", X_OK),
                     "this scenario needs /usr/sbin/nft from the package nftables");
-  if (::geteuid() != 0) become_namespace_root();
-  check_system_call(::unshare(CLONE_NEWNET), "cannot create a network namespace");
+  // The namespace of bench/emulate-network is private already, and a new one would bypass it.
+  if (::if_nametoindex("cuelock-emu") == 0) {
+    if (::geteuid() != 0) become_namespace_root();
+    check_system_call(::unshare(CLONE_NEWNET), "cannot create a network namespace");
+  }
   const FileDescriptor socket(check_system_call(::socket(AF_INET, SOCK_DGRAM, 0), "socket"));
   ifreq request{.ifr_ifrn = {"lo"}, .ifr_ifru = {.ifru_flags = IFF_UP}};
   check_system_call(::ioctl(socket.get(), SIOCSIFFLAGS, &request), "cannot enable interface lo");

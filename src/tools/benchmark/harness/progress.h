@@ -23,6 +23,8 @@ class ProgressDisplay {
   /// Prints `text` and a newline, without a timestamp.
   void print_text(std::string_view text);
   [[nodiscard]] bool is_status_due() const;
+  /// No status is due before `time`.
+  void postpone_status(LocalTime time) { next_status_at_ = time; }
   void print_status(std::string_view text);
   /// Makes later timestamps count from now.
   void reset_timer();

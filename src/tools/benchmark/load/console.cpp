@@ -37,6 +37,12 @@ constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 64ms;
 /// Bounds the pause for decoding in a stream that always has an unanswered request.
 constexpr std::size_t kMaxDeferredReplyCount = 128;
+/// 127.0.2.1. The nodes of a local cluster are outside 127.0.0.0/16.
+constexpr std::uint32_t kFirstLoopbackAddress = 0x7f000201;
+
+/// Leaves the choice of the port to connect(2), which may reuse one for another destination.
+using DeferPortSelection =
+    asio::detail::socket_option::boolean<IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT>;
 
 }  // namespace
 
@@ -66,6 +72,7 @@ Console::Console(const ClusterConfig& config, std::size_t index)
     : config_(config),
       names_(config.rig),
       name_(get_console_name(index)),
+      loopback_address_(kFirstLoopbackAddress + index),
       current_voter_(index % config.rig.voter_count) {
   for (const auto voter : config.rig.list_nodes(Role::kVoter)) {
     const auto& node = config.get_node(voter);
@@ -161,7 +168,12 @@ void Console::begin_attempt(const ExchangePointer& exchange) {
       std::make_unique<Connection>(asio::ip::tcp::socket(context_, asio::ip::tcp::v4()));
   auto& socket = exchange->connection->socket;
   socket.set_option(asio::ip::tcp::no_delay(true));
-  socket.async_connect(endpoints_.at(exchange->voter.value), [this, exchange](error_code error) {
+  const auto& endpoint = endpoints_.at(exchange->voter.value);
+  if (endpoint.address().is_loopback()) {
+    socket.set_option(DeferPortSelection(true));
+    socket.bind({loopback_address_, 0});
+  }
+  socket.async_connect(endpoint, [this, exchange](error_code error) {
     if (error) {
       finish_attempt(exchange, false);
     } else {

@@ -51,6 +51,8 @@ class Console {
   const ClusterConfig& config_;
   const NameIndex names_;
   const std::string name_;
+  /// The source of connections to loopback addresses, so that each console is a host of its own.
+  const boost::asio::ip::address_v4 loopback_address_;
   std::vector<boost::asio::ip::tcp::endpoint> endpoints_;  ///< Indexed by NodeId.
   std::atomic<std::size_t> pending_count_ = 0;
   std::atomic<std::size_t> acknowledgement_count_ = 0;

@@ -1,5 +1,6 @@
 #include "benchmark/load/schedule.h"
 
+#include <algorithm>
 #include <numeric>
 
 namespace cuelock {
@@ -24,11 +25,26 @@ std::vector<Submission> plan_load(const LoadPattern& pattern, Duration period, W
   std::vector<Submission> submissions;
   for (auto offset : list_send_offsets(pattern.burst_count, pattern.burst_interval, period)) {
     for (std::size_t index = 0; index < pattern.burst_size; ++index) {
-      if (index == 0 || !pattern.as_array) submissions.push_back({.offset = offset});
+      const bool starts_array =
+          index * pattern.array_count % pattern.burst_size < pattern.array_count;
+      if (starts_array || !pattern.as_array) submissions.push_back({.offset = offset});
       submissions.back().cues.push_back(workload.generate_cue());
       offset += pattern.cue_interval;
     }
   }
+  return submissions;
+}
+
+std::vector<Submission> plan_stream(std::size_t cue_count, Duration duration, Workload& workload) {
+  std::vector<Submission> submissions(cue_count);
+  for (auto& submission : submissions) submission.offset = workload.draw_duration(0s, duration);
+  std::ranges::sort(submissions, {}, &Submission::offset);
+  for (auto& submission : submissions) submission.cues = {workload.generate_cue()};
+  return submissions;
+}
+
+std::vector<Submission> disable_retries(std::vector<Submission> submissions) {
+  for (auto& submission : submissions) submission.allows_retry = false;
   return submissions;
 }
 

@@ -35,6 +35,8 @@ struct LoadPattern {
   /// The time between the cues of one burst, unless they are sent as an array.
   Duration cue_interval{};
   bool as_array = false;
+  /// With `as_array`, each burst is divided into this many simultaneous arrays.
+  std::size_t array_count = 1;
 };
 
 /// `count` equidistant offsets from 0 whose phases divide `period` into `count` equal parts. Their
@@ -45,5 +47,12 @@ struct LoadPattern {
 
 [[nodiscard]] std::vector<Submission> plan_load(const LoadPattern& pattern, Duration period,
                                                 Workload& workload);
+
+/// `cue_count` single cues at independent, uniformly random times: a Poisson process.
+[[nodiscard]] std::vector<Submission> plan_stream(std::size_t cue_count, Duration duration,
+                                                  Workload& workload);
+
+/// Retries would raise the offered rate and move a console to another voter.
+[[nodiscard]] std::vector<Submission> disable_retries(std::vector<Submission> submissions);
 
 }  // namespace cuelock

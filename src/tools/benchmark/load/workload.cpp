@@ -40,7 +40,7 @@ Workload::Workload(Rig rig, std::uint64_t seed)
 
 Request Workload::generate_cue() {
   const bool addresses_all = cue_count_ % kAllSurfacesCuePeriod == 0;
-  std::vector actions{draw_action(addresses_all ? rig_.get_all_surfaces() : draw_surfaces())};
+  std::vector actions{draw_action(addresses_all ? surfaces_ : draw_surfaces())};
   const auto action_count = draw_integer(1, kMaxActionsPerCue);
   while (std::ssize(actions) < action_count) actions.push_back(draw_action(draw_surfaces()));
   return make_cue(std::move(actions));
@@ -57,7 +57,10 @@ Request Workload::make_go(std::string cue_number) {
 }
 
 SurfaceId Workload::draw_surface() {
-  return SurfaceId(surface_sampler_.draw_index(generator_));
+  for (;;) {
+    const SurfaceId surface(surface_sampler_.draw_index(generator_));
+    if (surfaces_.contains(surface)) return surface;
+  }
 }
 
 std::int64_t Workload::draw_integer(std::int64_t minimum, std::int64_t maximum) {

@@ -44,12 +44,15 @@ class Workload {
     return Duration(draw_integer(minimum.count(), maximum.count()));
   }
   [[nodiscard]] SurfaceId draw_surface();
+  /// No later cue addresses `surface`. The rig must have another one.
+  void exclude_surface(SurfaceId surface) { surfaces_.erase(surface); }
 
  private:
   [[nodiscard]] SurfaceSet draw_surfaces();
   [[nodiscard]] Action draw_action(const SurfaceSet& surfaces);
 
   Rig rig_;
+  SurfaceSet surfaces_ = rig_.get_all_surfaces();
   std::mt19937_64 generator_;
   ZipfSampler surface_sampler_;
   ZipfSampler layer_sampler_;

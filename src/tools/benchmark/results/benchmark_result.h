@@ -23,6 +23,7 @@ struct BenchmarkResult {
   CueStatistics cues;
   /// The increase of the Raft term, so it includes failed elections.
   std::int64_t election_count = 0;
+  std::int64_t reschedule_count = 0;
   /// See list_spurious_election_costs.
   std::vector<std::int64_t> spurious_election_costs;
   /// From the end of the warm-up to the stop of the cluster.

@@ -4,6 +4,7 @@
 
 #include "verify/checks/stall_index.h"
 #include "verify/recording/cluster_files.h"
+#include "wire/operation_codec.h"
 
 namespace cuelock {
 namespace {
@@ -27,10 +28,13 @@ std::string find_cause(TimeInterval interval, std::span<const InjectedFault> fau
 
 }  // namespace
 
-std::vector<LogPosition> read_term_starts(const ClusterConfig& config, LogIndex after_index) {
+Log read_latest_log(const ClusterConfig& config) {
   DamageList damage;  // The verifier reports it.
-  const auto logs = unwrap_result(read_cluster_logs(config, damage));
-  const auto& log = *std::ranges::max_element(logs.voters, {}, &Log::get_last_position);
+  auto logs = unwrap_result(read_cluster_logs(config, damage));
+  return std::move(*std::ranges::max_element(logs.voters, {}, &Log::get_last_position));
+}
+
+std::vector<LogPosition> list_term_starts(const Log& log, LogIndex after_index) {
   std::vector<LogPosition> positions;
   for (auto index = std::max(after_index, log.get_base().index) + 1; index <= log.get_last_index();
        ++index) {
@@ -38,6 +42,15 @@ std::vector<LogPosition> read_term_starts(const ClusterConfig& config, LogIndex 
     if (position.term != log.get_position(index - 1).term) positions.push_back(position);
   }
   return positions;
+}
+
+std::int64_t count_reschedules(const Log& log, LogIndex after_index) {
+  std::int64_t count = 0;
+  for (auto index = std::max(after_index, log.get_base().index) + 1; index <= log.get_last_index();
+       ++index) {
+    if (std::holds_alternative<Reschedule>(decode_entry(log.get_entry(index)))) ++count;
+  }
+  return count;
 }
 
 std::vector<std::int64_t> list_spurious_election_costs(std::span<const LogPosition> term_starts,

@@ -15,10 +15,11 @@ struct InjectedFault {
   Term final_term;
 };
 
-/// For each term that has an entry after `after_index`, the position of its first entry. The
-/// cluster must have been stopped.
-[[nodiscard]] std::vector<LogPosition> read_term_starts(const ClusterConfig& config,
-                                                        LogIndex after_index);
+/// The most up-to-date log of any voter. The cluster must have been stopped.
+[[nodiscard]] Log read_latest_log(const ClusterConfig& config);
+/// For each term that starts after `after_index`, the position of its first entry.
+[[nodiscard]] std::vector<LogPosition> list_term_starts(const Log& log, LogIndex after_index);
+[[nodiscard]] std::int64_t count_reschedules(const Log& log, LogIndex after_index);
 
 /// One element per leader change that no fault caused: the most frames by which a cue that was
 /// unanswered at the time missed its lead.

@@ -15,6 +15,8 @@ struct CueTimes {
   LocalTime sent_at = kDistantFuture;
   LocalTime acknowledged_at = kDistantFuture;
   std::optional<ShowFrame> assigned_frame;
+  bool is_deferred = false;
+  bool is_refused = false;
 };
 
 std::unordered_map<std::string, CueTimes> merge_attempts(std::span<const ClientAttempt> attempts) {
@@ -26,7 +28,9 @@ std::unordered_map<std::string, CueTimes> merge_attempts(std::span<const ClientA
     if (const auto frame = get_acknowledged_frame(attempt)) {
       cue.acknowledged_at = std::min(cue.acknowledged_at, attempt.replied_at);
       cue.assigned_frame = frame;
+      cue.is_deferred = *frame != attempt.reply->requested_frame;
     }
+    if (attempt.reply && attempt.reply->status == ReplyStatus::kRefused) cue.is_refused = true;
   }
   return cues;
 }
@@ -47,13 +51,16 @@ Percentiles compute_percentiles(std::vector<Duration> samples) {
   return {.p50 = get_percentile(50), .p99 = get_percentile(99), .max = samples.back()};
 }
 
-TickSummary summarize_tick(const ClosedTick& tick, const Rig& rig) {
-  const auto presented_count =
-      std::ranges::count(tick.records, Verdict::kPresented, &ClassifiedRecord::verdict);
+TickSummary summarize_tick(const ClosedTick& tick, const Rig& rig,
+                           std::optional<SurfaceId> ignored_surface) {
+  const auto presented_count = std::ranges::count_if(tick.records, [&](const auto& record) {
+    return record.verdict == Verdict::kPresented &&
+           (!ignored_surface || rig.get_surface(record.player) != ignored_surface);
+  });
+  const auto blank_count = std::ssize(rig.surfaces) - (ignored_surface ? 1 : 0) - presented_count;
   return {.nominal_start = tick.presented_at - tick.lateness,
-          .defective = presented_count != std::ssize(rig.surfaces) ||
-                       tick.lateness > rig.frame_rate.get_period(),
-          .blank_count = std::ssize(rig.surfaces) - presented_count,
+          .defective = blank_count > 0 || tick.lateness > rig.frame_rate.get_period(),
+          .blank_count = blank_count,
           .lateness = tick.lateness,
           .release_index = tick.release_index};
 }
@@ -62,8 +69,8 @@ Duration get_on_time_limit(const Rig& rig) {
   return (rig.lead_frames * rig.frame_rate.get_period()) + kTransitAllowance;
 }
 
-double CueStatistics::get_on_time_percent() const {
-  const auto basis_points = on_time_count * 10'000 / std::max<std::int64_t>(cue_count, 1);
+double CueStatistics::compute_percent(std::int64_t count) const {
+  const auto basis_points = count * 10'000 / std::max<std::int64_t>(cue_count, 1);
   return static_cast<double>(basis_points) / 100;
 }
 
@@ -79,9 +86,13 @@ CueStatistics compute_cue_statistics(std::span<const ClientAttempt> attempts,
     if (excluded_ids.contains(request_id)) continue;
     ++statistics.cue_count;
     send_delays.push_back(cue.sent_at - cue.intended_at);
-    if (!cue.assigned_frame) continue;
+    if (!cue.assigned_frame) {
+      if (cue.is_refused) ++statistics.refused_count;
+      continue;
+    }
 
     ++statistics.acknowledged_count;
+    if (cue.is_deferred) ++statistics.deferred_count;
     auto& burst_latency = burst_latencies[cue.intended_at];
     burst_latency = std::max(burst_latency, cue.acknowledged_at - cue.intended_at);
     const auto tick = ticks.find(*cue.assigned_frame);

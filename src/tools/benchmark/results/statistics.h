@@ -38,7 +38,9 @@ struct TickSummary {
 
 using TickSummaries = std::map<ShowFrame, TickSummary>;
 
-[[nodiscard]] TickSummary summarize_tick(const ClosedTick& tick, const Rig& rig);
+/// A blank on `ignored_surface` is not a defect.
+[[nodiscard]] TickSummary summarize_tick(const ClosedTick& tick, const Rig& rig,
+                                         std::optional<SurfaceId> ignored_surface = {});
 
 /// A cue is on time if its frame starts at most this long after its intended send time.
 [[nodiscard]] Duration get_on_time_limit(const Rig& rig);
@@ -47,6 +49,10 @@ struct CueStatistics {
   std::int64_t cue_count = 0;
   std::int64_t acknowledged_count = 0;
   std::int64_t on_time_count = 0;
+  /// Acknowledged for a later frame than the requested one.
+  std::int64_t deferred_count = 0;
+  /// Never acknowledged, and refused at least once.
+  std::int64_t refused_count = 0;
   /// Over the acknowledged cues.
   double max_cue_to_screen_frames = 0;
   /// Cues with the same intended send time are one sample, that of the last acknowledgement.
@@ -57,8 +63,9 @@ struct CueStatistics {
   std::int64_t refusal_count = 0;
   Percentiles refusal_latency;
 
-  /// Rounded down to two decimals, so that 100.00 means every cue.
-  [[nodiscard]] double get_on_time_percent() const;
+  /// Of `cue_count`, rounded down to two decimals, so that 100.00 means every cue.
+  [[nodiscard]] double compute_percent(std::int64_t count) const;
+  [[nodiscard]] double get_on_time_percent() const { return compute_percent(on_time_count); }
 };
 
 [[nodiscard]] CueStatistics compute_cue_statistics(

@@ -9,16 +9,12 @@ constexpr std::size_t kQuietConsoleIndex = 0;
 constexpr std::size_t kFloodConsoleIndex = 1;
 constexpr Duration kQuietCueInterval = 50ms;
 
-/// Retries would raise the offered rate and move a console to another voter, so there are none.
 std::vector<Submission> plan_without_retries(Benchmark& benchmark, const LoadPattern& pattern,
                                              std::optional<std::size_t> console_index) {
   auto submissions =
       plan_load(pattern, benchmark.get_rig().frame_rate.get_period(), benchmark.get_workload());
-  for (auto& submission : submissions) {
-    submission.console_index = console_index;
-    submission.allows_retry = false;
-  }
-  return submissions;
+  for (auto& submission : submissions) submission.console_index = console_index;
+  return disable_retries(std::move(submissions));
 }
 
 LoadPattern make_rate_pattern(const BenchmarkOptions& options) {

@@ -13,6 +13,15 @@ inline constexpr std::size_t kDefaultControlBurstCount = 100;
 /// 200 cues per second.
 inline constexpr Duration kStreamInterval = 5ms;
 
+// load_scenarios.cpp
+[[nodiscard]] BenchmarkResult run_single_cue(Benchmark& benchmark);
+[[nodiscard]] BenchmarkResult run_burst_array(Benchmark& benchmark);
+[[nodiscard]] BenchmarkResult run_burst_separate(Benchmark& benchmark);
+[[nodiscard]] BenchmarkResult run_burst_spread(Benchmark& benchmark);
+[[nodiscard]] BenchmarkResult run_burst_consoles(Benchmark& benchmark);
+[[nodiscard]] BenchmarkResult run_stream(Benchmark& benchmark);
+[[nodiscard]] BenchmarkResult run_slow_surface(Benchmark& benchmark);
+
 // leader_scenarios.cpp
 enum class LeaderFault : std::uint8_t { kKill, kPause, kIsolation };
 [[nodiscard]] BenchmarkResult run_leader_trials(Benchmark& benchmark, LeaderFault fault);

@@ -13,29 +13,6 @@ namespace {
 
 constexpr std::uint64_t kGigabyte = 1000 * kMegabyte;
 
-BenchmarkResult run_single_cue(Benchmark& benchmark) {
-  benchmark.start_load({.burst_count = benchmark.get_burst_count(1000), .burst_interval = 10ms});
-  return benchmark.finish_show();
-}
-
-template <bool kAsArray>
-BenchmarkResult run_bursts(Benchmark& benchmark) {
-  benchmark.start_load({.burst_count = benchmark.get_burst_count(100),
-                        .burst_size = benchmark.get_options().burst_size,
-                        .burst_interval = kBurstInterval,
-                        .as_array = kAsArray});
-  return benchmark.finish_show();
-}
-
-BenchmarkResult run_burst_spread(Benchmark& benchmark) {
-  const auto burst_size = benchmark.get_options().burst_size;
-  benchmark.start_load({.burst_count = benchmark.get_burst_count(20),
-                        .burst_size = burst_size,
-                        .burst_interval = 1s,
-                        .cue_interval = Duration(1s) / static_cast<std::int64_t>(burst_size)});
-  return benchmark.finish_show();
-}
-
 template <LeaderFault kFault>
 BenchmarkResult run_leader_fault(Benchmark& benchmark) {
   return run_leader_trials(benchmark, kFault);
@@ -72,11 +49,11 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      .is_default = true},
     {.name = "burst_array",
      .description = "Bursts 250 ms apart, each sent as one array",
-     .run_script = run_bursts<true>,
+     .run_script = run_burst_array,
      .is_default = true},
     {.name = "burst_separate",
      .description = "Bursts 250 ms apart, each sent as simultaneous requests",
-     .run_script = run_bursts<false>,
+     .run_script = run_burst_separate,
      .is_default = true},
     {.name = "burst_spread",
      .description = "Consecutive bursts, each spread over one second",
@@ -93,6 +70,21 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      .run_script = run_primary_kill,
      .injects_faults = true,
      .is_default = true},
+    {.name = "burst_consoles",
+     .description = "Bursts 250 ms apart, each sent as one array per console",
+     .run_script = run_burst_consoles},
+    {.name = "stream",
+     .description = "Single cues at random times (200 cues/s for 50 s)",
+     .run_script = run_stream,
+     .duration_seconds = 50,
+     .cue_rate = 200},
+    {.name = "slow_surface",
+     .description = "The same, while both players of another surface stall 80 ms of every 100",
+     .run_script = run_slow_surface,
+     .injects_faults = true,
+     .min_surface_count = 2,
+     .duration_seconds = 50,
+     .cue_rate = 200},
     {.name = "leader_pause",
      .description = "SIGSTOP to the leader, in a cue stream and in a burst",
      .run_script = run_leader_fault<LeaderFault::kPause>,

@@ -1,0 +1,226 @@
+// The scenarios that measure the cue path. Apart from the fault in slow_surface, they use only the
+// rig's network interfaces and its recording.
+
+#include <algorithm>
+#include <cmath>
+#include <csignal>
+#include <thread>
+
+#include "benchmark/results/load_counters.h"
+#include "benchmark/scenarios/scenario_scripts.h"
+#include "runtime/scheduling.h"
+
+namespace cuelock {
+namespace {
+
+using FractionalSeconds = std::chrono::duration<double>;
+
+constexpr Duration kSurfaceStallPeriod = 100ms;
+constexpr Duration kSurfaceStallDuration = 80ms;
+
+struct LoadSample {
+  ShowFrame frame;
+  LogIndex last_index;
+  double received_count = 0;
+  double sent_count = 0;
+  /// Of the load generator's host.
+  CoreTimes core_times;
+};
+
+LoadSample fetch_load_sample(const ClusterConfig& config) {
+  const auto metrics = unwrap_result(ClusterClient(config).fetch_metrics(config.rig.get_sink()));
+  return {.frame = ShowFrame(std::llround(sum_metric(metrics, "cuelock_show_frame"))),
+          .last_index = LogIndex(std::llround(sum_metric(metrics, "cuelock_last_index"))),
+          .received_count = sum_metric(metrics, "cuelock_datagrams_received_total"),
+          .sent_count = sum_metric(metrics, "cuelock_datagrams_sent_total"),
+          .core_times = read_core_times()};
+}
+
+/// Sends one load, and adds the figures of the cue path to the result.
+class LoadMeasurement {
+ public:
+  /// The figures omit the blanks and the takeovers of `excluded_surface`.
+  explicit LoadMeasurement(Benchmark& benchmark, std::optional<SurfaceId> excluded_surface = {})
+      : benchmark_(benchmark), rig_(benchmark.get_rig()), excluded_surface_(excluded_surface) {
+    if (excluded_surface) benchmark.exclude_from_statistics(*excluded_surface);
+  }
+
+  /// Returns at the intended send time of the last submission.
+  void send_load(std::vector<Submission> submissions) {
+    start_ = fetch_load_sample(benchmark_.get_config());
+    const auto interval = benchmark_.start_submissions(std::move(submissions));
+    load_duration_ = interval.end - interval.start;
+    // A status has tens of packets, which would delay the sink's other traffic.
+    benchmark_.get_progress().postpone_status(interval.end);
+    benchmark_.get_cluster().sleep_until(interval.end);
+  }
+
+  BenchmarkResult finish_show() {
+    benchmark_.wait_for_replies();
+    end_ = fetch_load_sample(benchmark_.get_config());
+    auto result = benchmark_.finish_show(std::bind_front(&LoadMeasurement::observe_tick, this),
+                                         std::bind_front(&LoadMeasurement::observe_request, this));
+    result.add_figures(list_cue_figures(result));
+    result.add_figures(list_rig_figures(result));
+    return result;
+  }
+
+ private:
+  void observe_tick(const ClosedTick& tick) {
+    release_index_ = tick.release_index;
+    const bool is_measured = tick.tick > start_.frame;
+    if (is_measured) blank_count_ += benchmark_.get_ticks().at(tick.tick).blank_count;
+    for (const auto& [player, incarnation, record, verdict] : tick.records) {
+      const auto surface = rig_.get_surface(player);
+      if (verdict != Verdict::kPresented || surface == excluded_surface_) continue;
+      const auto previous_epoch = std::exchange(epochs_.at(surface.value), record.epoch);
+      if (is_measured && previous_epoch != record.epoch) ++takeover_count_;
+    }
+  }
+
+  void observe_request(const verify::LoggedRequest& logged) {
+    const auto index = logged.position.index;
+    if (index > start_.last_index && index <= release_index_ && logged.is_cue() && !logged.refused)
+      cue_frames_.push_back(logged.stamped.assigned_frame);
+  }
+
+  /// A backlog that runs after the load has ended lengthens the divisor.
+  [[nodiscard]] double compute_execution_rate() const {
+    if (cue_frames_.empty()) return 0;
+    const auto [first, last] = std::ranges::minmax(cue_frames_);
+    const auto duration =
+        std::max<Duration>(load_duration_, (last - first + 1) * rig_.frame_rate.get_period());
+    return static_cast<double>(cue_frames_.size()) / FractionalSeconds(duration).count();
+  }
+
+  [[nodiscard]] std::vector<Figure> list_cue_figures(const BenchmarkResult& result) const {
+    const auto& cues = result.cues;
+    const auto worst_time = cues.max_cue_to_screen_frames * rig_.frame_rate.get_period();
+    return {
+        make_decimal_figure("on_frame_pct",
+                            cues.compute_percent(cues.acknowledged_count - cues.deferred_count), 2),
+        make_figure("worst_ms", std::chrono::round<Duration>(worst_time)),
+        make_decimal_figure("ran_per_s", compute_execution_rate(), 0),
+        make_figure("deferred", cues.deferred_count), make_figure("refused", cues.refused_count)};
+  }
+
+  [[nodiscard]] std::vector<Figure> list_rig_figures(const BenchmarkResult& result) const {
+    const auto surface_tick_count = static_cast<double>(
+        std::max<std::int64_t>(end_.frame - start_.frame, 1) * std::ssize(rig_.surfaces));
+    const auto steal_time = end_.core_times.steal_time - start_.core_times.steal_time;
+    const auto total_time = end_.core_times.total_time - start_.core_times.total_time;
+    return {make_figure("blanks", blank_count_),
+            make_figure("takeovers", takeover_count_),
+            make_figure("reschedules", result.reschedule_count),
+            make_decimal_figure(
+                "sink_in", (end_.received_count - start_.received_count) / surface_tick_count, 2),
+            make_decimal_figure("sink_out",
+                                (end_.sent_count - start_.sent_count) / surface_tick_count, 2),
+            make_decimal_figure("steal_pct",
+                                100.0 * static_cast<double>(steal_time) /
+                                    static_cast<double>(std::max<std::int64_t>(total_time, 1)),
+                                1)};
+  }
+
+  Benchmark& benchmark_;
+  const Rig& rig_;
+  const std::optional<SurfaceId> excluded_surface_;
+  LoadSample start_;
+  LoadSample end_;
+  Duration load_duration_{};
+  /// The last presented epoch of each surface.
+  std::vector<Epoch> epochs_{rig_.surfaces.size()};
+  LogIndex release_index_;
+  std::int64_t blank_count_ = 0;
+  std::int64_t takeover_count_ = 0;
+  /// The assigned frames of the cues that ran.
+  std::vector<ShowFrame> cue_frames_;
+};
+
+BenchmarkResult measure_load(Benchmark& benchmark, std::vector<Submission> submissions) {
+  LoadMeasurement measurement(benchmark);
+  measurement.send_load(std::move(submissions));
+  return measurement.finish_show();
+}
+
+std::vector<Submission> plan_pattern(Benchmark& benchmark, const LoadPattern& pattern) {
+  return plan_load(pattern, benchmark.get_rig().frame_rate.get_period(), benchmark.get_workload());
+}
+
+/// With an `array_count` of 0, each cue is a separate request.
+std::vector<Submission> plan_bursts(Benchmark& benchmark, std::size_t array_count) {
+  return plan_pattern(benchmark, {.burst_count = benchmark.get_burst_count(100),
+                                  .burst_size = benchmark.get_options().burst_size,
+                                  .burst_interval = kBurstInterval,
+                                  .as_array = array_count > 0,
+                                  .array_count = array_count});
+}
+
+std::vector<Submission> plan_cue_stream(Benchmark& benchmark) {
+  const auto& options = benchmark.get_options();
+  return disable_retries(plan_stream(options.cue_rate.value() * options.duration_seconds.value(),
+                                     options.get_duration(), benchmark.get_workload()));
+}
+
+/// Leaves the players running when it returns.
+void stall_players(const std::stop_token& stop_token, LocalCluster& cluster, SurfaceId surface) {
+  set_thread_priority(Priority::kSink);
+  const auto signal_players = [&](int signal) {
+    for (std::size_t slot = 0; slot < kSlotCount; ++slot)
+      cluster.signal_node(cluster.get_config().rig.get_player(surface, slot), signal);
+  };
+  for (auto time = std::chrono::steady_clock::now(); !stop_token.stop_requested();
+       time += kSurfaceStallPeriod) {
+    std::this_thread::sleep_until(time);
+    signal_players(SIGSTOP);
+    std::this_thread::sleep_until(time + kSurfaceStallDuration);
+    signal_players(SIGCONT);
+  }
+}
+
+}  // namespace
+
+BenchmarkResult run_single_cue(Benchmark& benchmark) {
+  return measure_load(benchmark,
+                      plan_pattern(benchmark, {.burst_count = benchmark.get_burst_count(1000),
+                                               .burst_interval = 10ms}));
+}
+
+BenchmarkResult run_burst_array(Benchmark& benchmark) {
+  return measure_load(benchmark, plan_bursts(benchmark, 1));
+}
+
+BenchmarkResult run_burst_separate(Benchmark& benchmark) {
+  return measure_load(benchmark, plan_bursts(benchmark, 0));
+}
+
+BenchmarkResult run_burst_consoles(Benchmark& benchmark) {
+  return measure_load(benchmark, plan_bursts(benchmark, benchmark.get_options().console_count));
+}
+
+BenchmarkResult run_burst_spread(Benchmark& benchmark) {
+  const auto burst_size = benchmark.get_options().burst_size;
+  const LoadPattern pattern{.burst_count = benchmark.get_burst_count(20),
+                            .burst_size = burst_size,
+                            .burst_interval = 1s,
+                            .cue_interval = Duration(1s) / static_cast<std::int64_t>(burst_size)};
+  return measure_load(benchmark, plan_pattern(benchmark, pattern));
+}
+
+BenchmarkResult run_stream(Benchmark& benchmark) {
+  return measure_load(benchmark, plan_cue_stream(benchmark));
+}
+
+BenchmarkResult run_slow_surface(Benchmark& benchmark) {
+  const auto surface = benchmark.get_workload().draw_surface();
+  benchmark.get_workload().exclude_surface(surface);
+  auto submissions = plan_cue_stream(benchmark);
+  LoadMeasurement measurement(benchmark, surface);
+  {
+    const std::jthread thread(stall_players, std::ref(benchmark.get_cluster()), surface);
+    measurement.send_load(std::move(submissions));
+  }
+  return measurement.finish_show();
+}
+
+}  // namespace cuelock
