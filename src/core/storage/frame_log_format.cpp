@@ -9,7 +9,7 @@ namespace cuelock {
 namespace {
 
 constexpr std::string_view kFileMagic = "CUEFRAME";
-constexpr std::uint32_t kFormatVersion = 3;
+constexpr std::uint32_t kFormatVersion = 4;
 constexpr std::uint32_t kVersionWithoutDowntime = 2;
 constexpr std::uint32_t kVersionWithoutMute = 1;
 constexpr std::string_view kBlockMagic = "TICK";

@@ -11,7 +11,7 @@ namespace cuelock {
 namespace {
 
 constexpr std::array<char, 4> kMagic{'C', 'U', 'E', 'L'};
-constexpr std::uint32_t kLogFormatVersion = 4;
+constexpr std::uint32_t kLogFormatVersion = 5;
 /// Each later version has only added fields and operations.
 constexpr std::uint32_t kOldestFormatVersion = 2;
 

@@ -25,7 +25,7 @@ struct [[gnu::packed]] SecureChannel::Header {
 
 namespace {
 
-constexpr int kProtocolVersion = 4;
+constexpr int kProtocolVersion = 5;
 constexpr std::size_t kTagBytes = crypto_aead_xchacha20poly1305_ietf_ABYTES;
 
 const std::uint8_t* as_bytes(std::string_view text) {

@@ -145,9 +145,9 @@ TEST(FrameLogFormat, ReportsARemovedBlock) {
 
 TEST(FrameLogFormat, RejectsAnotherVersion) {
   auto bytes = encode_log(make_steady_ticks(1));
-  bytes[8] = 4;
+  bytes[8] = 5;
   const auto decoded = decode_log(bytes);
-  EXPECT_THAT(decoded.errors, ElementsAre(HasSubstr("version is 4")));
+  EXPECT_THAT(decoded.errors, ElementsAre(HasSubstr("version is 5")));
   EXPECT_THAT(decoded.ticks, IsEmpty());
 }
 
