@@ -10,7 +10,7 @@ ClusterLogs collect_logs(const Cluster& cluster) {
   const auto get_log = [&](NodeId node) {
     return cluster.get_host(node).get_disk().get_synced_log().log;
   };
-  ClusterLogs logs{.sink = get_log(cluster.get_rig().get_sink())};
+  ClusterLogs logs{.sink = get_log(cluster.get_rig().get_first_sink())};
   for (const auto voter : cluster.get_voters()) logs.voters.push_back(get_log(voter));
   return logs;
 }
@@ -37,7 +37,7 @@ ReleasedLog::ReleasedLog(const Cluster& cluster)
     : evidence{cluster.get_rig(), collect_logs(cluster)},
       interpreter(verify::select_authoritative_log(evidence.logs), report) {
   interpreter.release_entries(verify::find_stored_release(evidence.logs));
-  if (const auto& sink = cluster.get_host(evidence.rig.get_sink()); sink.is_running()) {
+  if (const auto& sink = cluster.get_host(evidence.rig.get_first_sink()); sink.is_running()) {
     interpreter.release_entries(sink.get_status().release_index);
   }
 }

@@ -42,7 +42,7 @@ void MuteChecker::observe_message(NodeId sender, NodeId /*destination*/, const M
   if (const auto* command = std::get_if<SinkCommand>(&message))
     eras_[sender] = command->writes.at(0).version.era;
   const auto* reply = std::get_if<ClockReply>(&message);
-  if (reply == nullptr || sender != cluster_.get_rig().get_sink()) return;
+  if (reply == nullptr || !cluster_.get_rig().is_sink(sender)) return;
   const bool is_replaced =
       reply->bound.sink_generation < cluster_.get_host(sender).get_generation();
   if (!is_replaced) eras_[sender] = reply->bound.era;
@@ -85,7 +85,7 @@ void MuteChecker::replace_writes_before(GlobalTime time) {
 }
 
 void MuteChecker::check_forwarded_writes() {
-  const auto sink = cluster_.get_rig().get_sink();
+  const auto sink = cluster_.get_rig().get_first_sink();
   const Host& sink_host = cluster_.get_host(sink);
   std::erase_if(forwarded_writes_, [&](ForwardedWrite& write) {
     const auto voter = write.attempt->voter;

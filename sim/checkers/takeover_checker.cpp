@@ -18,13 +18,13 @@ void TakeoverChecker::observe_tick(const ClosedTick& tick) {
   for (auto& [player, standby] : standbys_) {
     Host& host = cluster_.get_host(player);
     // A spare loses every message of a sink that does not know it yet.
-    if (!cluster_.get_host(rig.get_sink()).has_route_to(host)) standby = {};
+    if (!cluster_.get_host(rig.get_first_sink()).has_route_to(host)) standby = {};
     if (presented.contains(rig.get_surface(player))) continue;
     const auto disruption_end =
         std::max({host.get_process_fault_end(), host.get_media().get_fault_end(),
                   timing_checker_.get_unserved_time(player),
-                  cluster_.get_host(rig.get_sink()).get_process_fault_end(),
-                  cluster_.get_network().get_disruption_end(player, rig.get_sink())});
+                  cluster_.get_host(rig.get_first_sink()).get_process_fault_end(),
+                  cluster_.get_network().get_disruption_end(player, rig.get_first_sink())});
     if (disruption_end < standby.good_record_time &&
         ++standby.blank_count > kMaxTakeoverBlankTicks) {
       throw Violation("P3: tick {} is blank tick {} since the last good record of {}",

@@ -35,7 +35,7 @@ bool overlaps_refused_command(const Cluster& cluster, const Attempt& attempt) {
 }
 
 LogPosition read_marked_release(Cluster& cluster) {
-  auto& disk = cluster.get_host(cluster.get_rig().get_sink()).get_disk();
+  auto& disk = cluster.get_host(cluster.get_rig().get_first_sink()).get_disk();
   const auto marker = disk.read_marker().value_or(Marker());
   return {Term(marker[0]), LogIndex(marker[1])};
 }
@@ -56,7 +56,7 @@ void TimingChecker::schedule_readiness_check() {
 
 void TimingChecker::check_readiness() const {
   if (sink_lacks_prefix_) throw Violation("the sink lacks old entries without a recent fault");
-  for (NodeId node; node <= rig_.get_sink(); ++node) {
+  for (const NodeId node : rig_.list_voters_and_sinks()) {
     const auto status = cluster_.get_host(node).get_status();
     if (!status.ready || status.redundant != (rig_.voter_count > 1)) {
       throw Violation("{} reports ready={} redundant={} without a recent fault",
@@ -69,7 +69,7 @@ GlobalTime TimingChecker::get_player_fault_end(NodeId player) const {
   auto& host = cluster_.get_host(player);
   return std::max({host.get_process_fault_end(), host.get_media().get_fault_end(),
                    unserved_times_[player.value],
-                   cluster_.get_network().get_fault_end(player, rig_.get_sink())});
+                   cluster_.get_network().get_fault_end(player, rig_.get_first_sink())});
 }
 
 void TimingChecker::observe_tick(const ClosedTick& tick) {
@@ -81,7 +81,7 @@ void TimingChecker::observe_tick(const ClosedTick& tick) {
       presented.insert(rig_.get_surface(classified.player));
   }
   if (!presented.empty()) last_presentation_time_ = now;
-  if (cluster_.get_host(rig_.get_sink()).get_process_fault_end() + kCatchUpTimeout > now) return;
+  if (cluster_.get_host(rig_.get_first_sink()).get_process_fault_end() + kCatchUpTimeout > now) return;
   for (const auto surface : (rig_.get_all_surfaces() - presented).to_vector()) {
     for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
       const auto player = rig_.get_player(surface, slot);
@@ -121,7 +121,7 @@ void TimingChecker::check_backfill(const ClosedTick& tick) {
       behind.push_back(voter);
   }
   for (const auto node : behind) behind_times_[node.value] = cluster_.get_time();
-  if (can_fetch_from_voter(rig_.get_sink(), kCatchUpTimeout))
+  if (can_fetch_from_voter(rig_.get_first_sink(), kCatchUpTimeout))
     throw Violation("the sink lacks old entries although a voter has them");
 }
 
@@ -143,7 +143,7 @@ bool TimingChecker::can_obtain_release(LogPosition release, NodeId player, Globa
   if (reported != reported_positions_.end() && reported->second >= release) return true;
   const auto served = served_positions_.find(player);
   return served == served_positions_.end() || served->second.first >= release ||
-         served->second.second < start || has_release(rig_.get_sink()) ||
+         served->second.second < start || has_release(rig_.get_first_sink()) ||
          std::ranges::any_of(cluster_.get_voters(), has_release);
 }
 
@@ -160,7 +160,7 @@ void TimingChecker::observe_sink_start(bool has_marker) {
   };
   cluster_.get_scheduler().schedule_task(kCatchUpTimeout, [this, start, is_source] {
     if (last_presentation_time_ < start &&
-        cluster_.get_host(rig_.get_sink()).get_process_fault_end() == start &&
+        cluster_.get_host(rig_.get_first_sink()).get_process_fault_end() == start &&
         std::ranges::any_of(rig_.list_nodes(Role::kPlayer), is_source)) {
       throw Violation("the sink presented nothing within {} ms of a restart with its marker",
                       kCatchUpTimeout / 1ms);

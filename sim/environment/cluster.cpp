@@ -17,7 +17,7 @@ Cluster::Cluster(Rig rig, std::uint64_t seed)
       voters_(rig_.list_nodes(Role::kVoter)),
       random_(seed),
       network_(scheduler_, random_, rig_.get_node_count()) {
-  for (NodeId node; node.value < rig_.get_node_count(); ++node) {
+  for (const NodeId node : rig_.list_nodes()) {
     nodes_.push_back(node);
     hosts_.push_back(std::make_unique<Host>(scheduler_, random_, rig_, node));
   }
@@ -45,7 +45,7 @@ void Cluster::advance_time(Duration duration) {
 }
 
 void Cluster::poll_host(Host& host) {
-  const bool addresses_old_sink = !host.has_route_to(get_host(rig_.get_sink()));
+  const bool addresses_old_sink = !host.has_route_to(get_host(rig_.get_first_sink()));
   const auto& [deliveries, ticks, events, messages, replies] = host.poll_process();
   for (const auto& delivered : deliveries) {
     for (auto* observer : observers_) observer->observe_delivery(host.get_id(), delivered);
@@ -75,7 +75,7 @@ void Cluster::poll_host(Host& host) {
   if (!host.is_running() || (!host.has_failed() && !host.is_replaced())) return;
   // A replaced process announces its assignment before it exits. No other may know it yet.
   const auto assignment = host.get_hosts().get_assignment(host.get_id());
-  const bool restarts = &host == &get_host(rig_.get_sink()) && !host.is_replaced();
+  const bool restarts = &host == &get_host(rig_.get_first_sink()) && !host.is_replaced();
   if (restarts && !is_lost_release_permitted_)
     throw Violation("the sink discarded its release although no committed entry was lost");
   host.kill_process();

@@ -82,7 +82,7 @@ void FaultInjector::inject_random_fault(NodeId node) {
 
 NodeId FaultInjector::draw_node() {
   if (random_.draw_chance(25)) return random_.draw_element(rig_.list_nodes(Role::kPlayer));
-  if (random_.draw_chance(25)) return rig_.get_sink();
+  if (random_.draw_chance(25)) return rig_.get_first_sink();
   const auto voter = random_.draw_element(cluster_.get_voters());
   return random_.draw_chance(50) ? cluster_.find_leader().value_or(voter) : voter;
 }

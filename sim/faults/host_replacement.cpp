@@ -35,7 +35,7 @@ void Cluster::announce_assignments() {
     for (const auto& assignment : host.get_hosts().list_assignments()) {
       if (assignment.generation > get_host(assignment.node).get_generation())
         start_spare(assignment);
-      if (node <= rig_.get_sink() || node == assignment.node) send_assignment(host, assignment);
+      if (!rig_.is_player(node) || node == assignment.node) send_assignment(host, assignment);
     }
     for (const auto peer : nodes_) {
       if (!host.has_route_to(get_host(peer))) mark_links_faulty(peer);
@@ -92,7 +92,7 @@ void FaultInjector::replace_host(NodeId node, Duration duration) {
 
 /// Some hosts then reboot and forget the replacement, so that they follow the old sink again.
 void FaultInjector::replace_sink(NodeId node, Duration duration) {
-  replace_host(rig_.get_sink(), duration);
+  replace_host(rig_.get_first_sink(), duration);
   schedule_step(random_.draw_duration(0s, 2 * duration),
                 [this, node, duration] { reboot_group(node, duration / 4); });
 }

@@ -135,7 +135,7 @@ void ClockFollower::poll() {
     interval = kWaitingProbeInterval;
   if (context_.now >= last_probe_time_ + interval) {
     last_probe_time_ = context_.now;
-    context_.send_message(context_.rig.get_sink(), ClockProbe{context_.now},
+    context_.send_message(context_.rig.get_arbiter(), ClockProbe{context_.now},
                           settling ? Delivery::kUrgent : Delivery::kDeferred);
     if (context_.now - last_sink_reply_time_ > kUnansweredProbeLimit * interval) {
       const NodeId voter((context_.id.value + ++fallback_count_) % context_.rig.voter_count);

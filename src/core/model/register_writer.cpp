@@ -22,7 +22,7 @@ std::vector<RegisterWrite> RegisterWriter::make_writes(SinkVerb verb, NodeId pla
                                                        RegisterVersion current_version) {
   const bool is_mute_register = verb == SinkVerb::kMute || verb == SinkVerb::kRestore;
   const bool is_set = verb == SinkVerb::kMute || verb == SinkVerb::kDrain;
-  RegisterWrite write{is_mute_register ? context_.rig.get_sink() : player, current_version,
+  RegisterWrite write{is_mute_register ? context_.rig.get_mute_register() : player, current_version,
                       is_set ? MuteState::kRequested : MuteState::kOff, context_.id,
                       is_mute_register ? arrival.uncertainty : Duration()};
   auto& version = write.version;

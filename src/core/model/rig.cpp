@@ -9,20 +9,32 @@ constexpr Duration kReleaseGuard = 3ms;
 }  // namespace
 
 Role Rig::get_role(NodeId node) const {
-  if (node == get_sink()) return Role::kSink;
-  return node < get_sink() ? Role::kVoter : Role::kPlayer;
+  if (is_sink(node)) return Role::kSink;
+  return is_voter(node) ? Role::kVoter : Role::kPlayer;
+}
+
+std::vector<NodeId> Rig::list_nodes() const {
+  std::vector<NodeId> nodes(get_node_count());
+  std::iota(nodes.begin(), nodes.end(), NodeId());
+  return nodes;
 }
 
 std::vector<NodeId> Rig::list_nodes(Role role) const {
-  if (role == Role::kSink) return {get_sink()};
+  if (role == Role::kSink) return list_sinks();
   std::vector<NodeId> nodes(role == Role::kVoter ? voter_count : surfaces.size() * kSlotCount);
-  std::iota(nodes.begin(), nodes.end(), role == Role::kVoter ? NodeId() : get_sink() + 1);
+  std::iota(nodes.begin(), nodes.end(), role == Role::kVoter ? NodeId() : get_first_sink() + 1);
+  return nodes;
+}
+
+std::vector<NodeId> Rig::list_voters_and_sinks() const {
+  auto nodes = list_nodes(Role::kVoter);
+  for (const NodeId sink : list_sinks()) nodes.push_back(sink);
   return nodes;
 }
 
 std::string Rig::get_node_name(NodeId node) const {
-  if (node == get_sink()) return "sink";
-  if (node < get_sink()) return fmt::format("voter-{}", node.value);
+  if (is_sink(node)) return "sink";
+  if (is_voter(node)) return fmt::format("voter-{}", node.value);
   return surfaces.at(get_surface(node).value).name + (get_slot(node) == 0 ? "-a" : "-b");
 }
 

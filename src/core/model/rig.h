@@ -14,7 +14,13 @@ namespace cuelock {
 inline constexpr std::size_t kLayerCount = 16;
 inline constexpr std::size_t kSlotCount = 2;
 inline constexpr std::size_t kMaxVoterCount = 5;
+inline constexpr std::size_t kMaxSinkCount = 64;
 inline constexpr std::int64_t kMaxOutputDelayFrames = 120;
+
+/// The ids of further sinks and of spares follow those of every possible player, so that adding a
+/// surface renumbers nothing.
+inline constexpr NodeId kSecondSinkId{kMaxVoterCount + 1 + (kMaxSurfaceCount * kSlotCount)};
+inline constexpr NodeId kFirstSpareId = kSecondSinkId + (kMaxSinkCount - 1);
 
 enum class Role : std::uint8_t { kVoter, kSink, kPlayer };
 
@@ -31,8 +37,8 @@ struct Asset {
   std::int64_t frame_count = 0;
 };
 
-/// What every node knows about the cluster before it starts. Node ids are dense: the voters, the
-/// sink, then two players per surface.
+/// What every node knows about the cluster before it starts. Both logs store node ids: the voters,
+/// the first sink, then two players per surface.
 struct Rig {
   std::size_t voter_count = kMaxVoterCount;
   std::vector<Surface> surfaces;  ///< Indexed by SurfaceId.
@@ -53,22 +59,41 @@ struct Rig {
   [[nodiscard]] std::size_t get_node_count() const {
     return voter_count + 1 + (surfaces.size() * kSlotCount);
   }
-  [[nodiscard]] NodeId get_sink() const { return NodeId(voter_count); }
-  [[nodiscard]] bool is_sink(NodeId node) const { return node == get_sink(); }
+  [[nodiscard]] bool has_node(NodeId node) const { return node.value < get_node_count(); }
+  [[nodiscard]] bool is_voter(NodeId node) const { return node.value < voter_count; }
+  [[nodiscard]] bool is_sink(NodeId node) const { return node == get_first_sink(); }
+  /// False for an id that the rig lacks.
+  [[nodiscard]] bool is_player(NodeId node) const {
+    return node > get_first_sink() && has_node(node);
+  }
+  /// The node named "sink", which every rig has.
+  [[nodiscard]] NodeId get_first_sink() const { return NodeId(voter_count); }
+  [[nodiscard]] NodeId get_sink() const { return get_first_sink(); }
+  /// The sink that releases entries and is the source of the show clock.
+  [[nodiscard]] NodeId get_arbiter() const { return get_first_sink(); }
+  /// The stored key of the mute in OutputRegisters, whose other keys are players.
+  [[nodiscard]] NodeId get_mute_register() const { return get_first_sink(); }
   [[nodiscard]] NodeId get_player(SurfaceId surface, std::size_t slot) const {
-    return get_sink() + 1 + (surface.value * kSlotCount) + slot;
+    return get_first_sink() + 1 + (surface.value * kSlotCount) + slot;
   }
   [[nodiscard]] SurfaceId get_surface(NodeId player) const {
-    return SurfaceId((player - get_sink() - 1) / kSlotCount);
+    return SurfaceId((player - get_first_sink() - 1) / kSlotCount);
   }
   [[nodiscard]] std::size_t get_slot(NodeId player) const {
-    return (player - get_sink() - 1) % kSlotCount;
+    return (player - get_first_sink() - 1) % kSlotCount;
   }
   [[nodiscard]] NodeId get_partner(NodeId player) const {
     return get_player(get_surface(player), 1 - get_slot(player));
   }
   [[nodiscard]] Role get_role(NodeId node) const;
+  /// Every list of nodes is in ascending order.
+  [[nodiscard]] std::vector<NodeId> list_nodes() const;
   [[nodiscard]] std::vector<NodeId> list_nodes(Role role) const;
+  [[nodiscard]] std::vector<NodeId> list_sinks() const { return {get_first_sink()}; }
+  /// The sinks to which the players of `surface` send their records.
+  [[nodiscard]] std::vector<NodeId> list_sinks(SurfaceId /*surface*/) const { return list_sinks(); }
+  /// The nodes that store the cue log and serve HTTP.
+  [[nodiscard]] std::vector<NodeId> list_voters_and_sinks() const;
   /// "voter-0", "sink", or the surface's name followed by "-a" or "-b".
   [[nodiscard]] std::string get_node_name(NodeId node) const;
   [[nodiscard]] SurfaceSet get_all_surfaces() const;

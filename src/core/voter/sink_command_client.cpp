@@ -127,7 +127,7 @@ void SinkCommandClient::observe_clock_reply(const Origin& origin, const ClockRep
 }
 
 void SinkCommandClient::send_registers() {
-  context_.send_message(context_.rig.get_sink(), RegisterUpdate{registers_.list_writes()});
+  context_.send_message(context_.rig.get_arbiter(), RegisterUpdate{registers_.list_writes()});
 }
 
 void SinkCommandClient::replicate_registers() {
@@ -184,7 +184,7 @@ void SinkCommandClient::send_queued_commands(const LateMutePolicy& decide_late_m
   if (first.panic_time)
     first.command.panic_frame = clock_.get_frame_at(*first.panic_time).value_or(ShowFrame());
   first.command.max_release_index = decision == kSend ? std::nullopt : std::optional(commit_index);
-  if (decision != kWait) context_.send_message(context_.rig.get_sink(), first.command);
+  if (decision != kWait) context_.send_message(context_.rig.get_arbiter(), first.command);
   if (queue_.size() == 1) return;
   // The versions keep the order, so no command needs to wait for a mute that may never be sent.
   if (decision != kSend) {
@@ -199,7 +199,7 @@ void SinkCommandClient::send_queued_commands(const LateMutePolicy& decide_late_m
     if (mute == queue_.rend() - 1) return;
     auto registers = registers_;
     registers.merge_writes(mute->command.writes);
-    context_.send_message(context_.rig.get_sink(), RegisterUpdate{registers.list_writes()});
+    context_.send_message(context_.rig.get_arbiter(), RegisterUpdate{registers.list_writes()});
   }
 }
 

@@ -40,7 +40,7 @@ class SinkCommandClient {
   /// The version of a command that arrived at `time`. Unset without the show time.
   [[nodiscard]] std::optional<RegisterVersion> find_version(LocalTime time) const;
   [[nodiscard]] RegisterWrite get_mute_write() const {
-    return registers_.get_write(context_.rig.get_sink());
+    return registers_.get_write(context_.rig.get_mute_register());
   }
 
  private:

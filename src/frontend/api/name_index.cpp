@@ -19,7 +19,7 @@ NameIndex::NameIndex(const Rig& rig) : rig_(rig), initial_asset_count_(rig.asset
     surfaces_.emplace(rig.surfaces[id.value].name, id);
   }
   add_media_version(rig.media_version, rig.assets);
-  for (NodeId id; id.value < rig.get_node_count(); ++id) nodes_.emplace(rig.get_node_name(id), id);
+  for (const NodeId id : rig.list_nodes()) nodes_.emplace(rig.get_node_name(id), id);
 }
 
 void NameIndex::add_media_version(MediaVersion version, const std::vector<Asset>& assets) {

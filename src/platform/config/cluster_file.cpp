@@ -141,7 +141,7 @@ void read_nodes(const TableReader& root, ClusterConfig& config) {
   }
 
   std::set<std::string> names;
-  for (NodeId node; node.value < rig.get_node_count(); ++node) {
+  for (const NodeId node : rig.list_nodes()) {
     names.insert(rig.get_node_name(node));
   }
   for (const std::string& name : nodes.list_keys()) {
@@ -151,7 +151,7 @@ void read_nodes(const TableReader& root, ClusterConfig& config) {
                                        rig.voter_count - 1));
   }
   ResourceRegistry registry;
-  for (NodeId node; node.value < rig.get_node_count(); ++node) {
+  for (const NodeId node : rig.list_nodes()) {
     const NodeConfig defaults = make_default_node(rig, node);
     const TableReader table = nodes.get_table(defaults.name);
     table.reject_unknown_keys(list_node_keys(defaults.role));

@@ -147,7 +147,7 @@ HostTable load_stored_host_table(const ClusterConfig& config) {
 HostTable load_endpoint_host_table(const ClusterConfig& config, NodeId endpoint) {
   HostTable hosts = config.hosts;
   for (const NodeConfig& spare : config.spares) add_stored_assignments(config, spare, hosts);
-  for (NodeId node; node <= config.rig.get_sink(); ++node) {
+  for (const NodeId node : config.rig.list_voters_and_sinks()) {
     // A node that has moved may have returned to its own host since.
     if (node == endpoint || hosts.get_assignment(node).generation > 0)
       add_stored_assignments(config, get_endpoint(config, node), hosts);

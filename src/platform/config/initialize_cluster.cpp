@@ -99,7 +99,7 @@ ClusterConfig make_local_config(const InitOptions& options) {
     rig.surfaces.push_back({options.surface_names.empty() ? fmt::format("surface-{}", index)
                                                           : options.surface_names.at(index)});
   }
-  for (NodeId node; node.value < rig.get_node_count(); ++node) {
+  for (const NodeId node : rig.list_nodes()) {
     config.nodes.push_back(make_default_node(rig, node));
   }
   for (std::size_t index = 0; index < options.spare_count; ++index) {

@@ -48,11 +48,11 @@ LocalCluster::~LocalCluster() {
 }
 
 void LocalCluster::start_nodes(std::span<const NodeId> nodes) {
-  const NodeId sink = config_.rig.get_sink();
-  for (const NodeId node : nodes) {
-    if (node != sink) start_node(node);
+  for (const bool is_sink : {false, true}) {
+    for (const NodeId node : nodes) {
+      if (config_.rig.is_sink(node) == is_sink) start_node(node);
+    }
   }
-  if (std::ranges::find(nodes, sink) != nodes.end()) start_node(sink);
 }
 
 void LocalCluster::start_all_nodes() {
@@ -98,7 +98,7 @@ void LocalCluster::restart_node(NodeId node) {
 }
 
 void LocalCluster::stop_all_nodes() {
-  stop_nodes(std::array{config_.rig.get_sink()});
+  stop_nodes(config_.rig.list_sinks());
   stop_nodes(list_all_nodes(config_));
 }
 

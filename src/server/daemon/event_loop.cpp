@@ -69,7 +69,7 @@ bool EventLoop::handle_host_datagram(std::string_view datagram) {
     return true;
   }
   const auto& assignment = std::get<HostAssignment>(*content);
-  if (assignment.node.value >= context_.rig.get_node_count()) return false;
+  if (!context_.rig.has_node(assignment.node)) return false;
   context_.hosts.merge_assignment(assignment);
   return true;
 }

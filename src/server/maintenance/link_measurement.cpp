@@ -19,9 +19,9 @@ constexpr Duration kReplyTimeout = 1200ms;
 std::vector<NodeId> list_peers(const LocalEndpoint& endpoint) {
   const Rig& rig = endpoint.config.rig;
   std::vector<NodeId> peers;
-  for (NodeId peer; peer.value < rig.get_node_count(); ++peer) {
+  for (const NodeId peer : rig.list_nodes()) {
     if (peer == endpoint.node) continue;
-    if (peer <= rig.get_sink() || endpoint.node == rig.get_sink() ||
+    if (!rig.is_player(peer) || (endpoint.node && rig.is_sink(*endpoint.node)) ||
         endpoint.node == rig.get_partner(peer)) {
       peers.push_back(peer);
     }

@@ -155,7 +155,7 @@ bool is_on_unknown_spare(const ClusterConfig& config, NodeId node) {
   const std::string spare = config.hosts.get_assignment(node).spare;
   if (spare.empty() || find_endpoint(config, spare)) return false;
   std::vector<NodeId> endpoints;
-  for (NodeId peer; peer <= config.rig.get_sink(); ++peer) {
+  for (const NodeId peer : config.rig.list_voters_and_sinks()) {
     if (peer != node) endpoints.push_back(get_assigned_endpoint(config, config.hosts, peer));
   }
   const auto states = fetch_states(config, endpoints, kRefreshTimeout);
@@ -169,8 +169,9 @@ HostTable fetch_current_hosts(const ClusterConfig& config, HostTable hosts, Dura
   std::vector<NodeId> endpoints = config.rig.list_nodes(Role::kVoter);
   for (const NodeConfig& spare : config.spares) endpoints.push_back(spare.id);
   // A sink that has returned to its own host must be found even if no voter answers.
-  if (const NodeId sink = config.rig.get_sink(); get_assigned_endpoint(config, hosts, sink) != sink)
-    endpoints.push_back(sink);
+  for (const NodeId sink : config.rig.list_sinks()) {
+    if (get_assigned_endpoint(config, hosts, sink) != sink) endpoints.push_back(sink);
+  }
   const auto states = fetch_states(config, endpoints, timeout);
   // In any other directory the file belongs to a node, and is part of its backup.
   if (config.profile == DirectoryProfile::kOperator && has_lost_assignment(config, hosts, states)) {

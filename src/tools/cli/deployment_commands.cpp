@@ -80,13 +80,16 @@ Result<ExitStatus> run_restart(const DeploymentArguments& arguments) {
   if (arguments.names.empty() && !arguments.all) return make_error("restart needs NAME or --all");
   const auto config = load_current_config(arguments.cluster_directory);
   if (!config) return tl::unexpected(config.error());
-  const NodeId sink = get_assigned_endpoint(*config, config->hosts, config->rig.get_sink());
+  const auto runs_sink = [&](NodeId endpoint) {
+    const auto node = find_assigned_node(*config, config->hosts, endpoint);
+    return node && config->rig.is_sink(*node);
+  };
   std::vector<NodeId> endpoints;
   for (const std::string& name : arguments.names) {
     const auto named = find_endpoint(*config, name);
     if (!named) return make_error("no node or spare is named {:?}", name);
     endpoints.push_back(get_assigned_endpoint(*config, config->hosts, named->id));
-    if (endpoints.back() == sink) {
+    if (runs_sink(endpoints.back())) {
       return make_error(
           "restarting the sink blanks every surface; restart its service between shows");
     }
@@ -94,7 +97,7 @@ Result<ExitStatus> run_restart(const DeploymentArguments& arguments) {
   for (const NodeConfig& endpoint : list_endpoints(*config)) {
     const bool is_replaced =
         get_assigned_endpoint(*config, config->hosts, endpoint.id) != endpoint.id;
-    if (arguments.all && endpoint.id != sink && !is_replaced) endpoints.push_back(endpoint.id);
+    if (arguments.all && !runs_sink(endpoint.id) && !is_replaced) endpoints.push_back(endpoint.id);
   }
   return report_outcome(restart_endpoints(*config, endpoints, print_progress));
 }
@@ -112,7 +115,7 @@ Result<ExitStatus> run_collect(const DeploymentArguments& arguments) {
       status = report_outcome(make_error("the copy lacks {}", byte_count.error().message));
     }
   }
-  if (config->hosts.get_assignment(config->rig.get_sink()).generation > 0) {
+  if (config->hosts.get_assignment(config->rig.get_first_sink()).generation > 0) {
     fmt::print(
         "The sink was replaced, so the copy lacks the frame logs of its former host; deployment.md "
         "says how to add them.\n");

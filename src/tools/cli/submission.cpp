@@ -39,7 +39,7 @@ void print_warnings(const ClusterClient& client, const Rig& rig, const Request& 
     print_show_warnings(client);
   } else if (acknowledged &&
              (std::holds_alternative<Cue>(request.command) || !reply.cue_number.empty())) {
-    if (const auto status = client.fetch_status(rig.get_sink());
+    if (const auto status = client.fetch_status(rig.get_arbiter());
         status && status->mute != MuteState::kOff) {
       print_error("warning: the outputs are muted; `cuelock restore` ends that");
     }

@@ -282,7 +282,7 @@ std::optional<HttpResponse> ClusterClient::get_from_follower(std::string_view pa
 
 Result<NodeId> ClusterClient::select_sink_route() const {
   auto nodes = config_.rig.list_nodes(Role::kVoter);
-  nodes.insert(nodes.begin(), config_.rig.get_sink());
+  nodes.insert(nodes.begin(), config_.rig.get_arbiter());
   const auto reaches_sink = [](const StatusResponse& response) {
     return is_presenting(response) || (response.status && !response.status->recovery_state);
   };
@@ -292,7 +292,7 @@ Result<NodeId> ClusterClient::select_sink_route() const {
   }
   const auto& [node, response] = select_best_response(responses);
   if (!response.is_reachable)
-    return tl::unexpected(responses.at(config_.rig.get_sink()).status.error());
+    return tl::unexpected(responses.at(config_.rig.get_arbiter()).status.error());
   return node;
 }
 
@@ -320,7 +320,7 @@ Result<Reply> ClusterClient::send_sink_command(SinkVerb verb, NodeId player) con
       return read_reply(*response);
     });
   }
-  auto reply = send_command(config_.rig.get_sink());
+  auto reply = send_command(config_.rig.get_arbiter());
   if (reply) return reply;
   for (auto voters = config_.rig.list_nodes(Role::kVoter); !voters.empty();) {
     const StatusResponses responses = poll_nodes(voters, is_presenting, /*waits_for_all=*/true);
@@ -505,7 +505,7 @@ Result<NodeStatus> ClusterClient::fetch_status() const {
   StatusResponses responses =
       poll_nodes(config_.rig.list_nodes(Role::kVoter), is_complete, /*waits_for_all=*/true);
   if (!select_best_response(responses).second.status)
-    responses[config_.rig.get_sink()] = request_status(config_.rig.get_sink());
+    responses[config_.rig.get_arbiter()] = request_status(config_.rig.get_arbiter());
   if (const auto& status = select_best_response(responses).second.status) return status;
   std::string errors;
   for (const auto& [node, response] : responses) {

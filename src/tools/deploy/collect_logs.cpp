@@ -34,12 +34,12 @@ Result<std::vector<CollectedNode>> collect_logs(const ClusterConfig& config,
   std::vector<CollectedNode> collected;
   const auto write_archive = [&](const fs::path& directory) -> Result<> {
     const ClusterConfig archive = make_archive_config(config, directory);
-    if (const auto status = ClusterClient(config).fetch_status(config.rig.get_sink());
+    if (const auto status = ClusterClient(config).fetch_status(config.rig.get_arbiter());
         status && status->presenting && status->show_frame)
       write_collection_file(directory, *status->show_frame);
-    // The sink comes first: whatever it has released by then is on a majority of the later copies.
-    auto nodes = config.rig.list_nodes(Role::kVoter);
-    nodes.insert(nodes.begin(), config.rig.get_sink());
+    // Sinks come first: whatever they have released by then is on a majority of the later copies.
+    auto nodes = config.rig.list_sinks();
+    std::ranges::copy(config.rig.list_nodes(Role::kVoter), std::back_inserter(nodes));
     for (const NodeId node : nodes) {
       const auto data_directory = directory / archive.get_node(node).data_directory;
       const auto byte_count =

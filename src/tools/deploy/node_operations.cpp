@@ -30,7 +30,7 @@ Result<SurfaceStatus> wait_for_surface(const ClusterClient& client, const Rig& r
                                        const std::string& timeout_message) {
   Result<NodeStatus> status;
   const auto is_reached = [&] {
-    status = client.fetch_status(rig.get_sink());
+    status = client.fetch_status(rig.list_sinks(surface).front());
     return status && condition(status->surfaces.at(surface.value));
   };
   if (poll_until(is_reached, kSurfaceTimeout)) return status->surfaces[surface.value];
@@ -54,7 +54,7 @@ Result<> wait_until_in_service(const ClusterClient& client, const Rig& rig, Node
   std::optional<ShowFrame> first_frame;
   Result<NodeStatus> status;
   const auto is_in_service = [&] {
-    status = client.fetch_status(role == Role::kVoter ? node : rig.get_sink());
+    status = client.fetch_status(role == Role::kVoter ? node : rig.get_arbiter());
     if (!status) return false;
     if (role == Role::kVoter) {
       return status->recovery_state == RecoveryState::kAdmitted &&

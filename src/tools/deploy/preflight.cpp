@@ -91,9 +91,9 @@ std::vector<PreflightFinding> check_tls(const ClusterConfig& config,
 std::vector<PreflightFinding> run_drill(const ClusterConfig& config) {
   const Rig& rig = config.rig;
   const ClusterClient client(config);
-  const auto status = client.fetch_status(rig.get_sink());
+  const auto status = client.fetch_status(rig.get_arbiter());
   if (!status || !status->presenting) {
-    return {{PreflightCheck::kDrill, rig.get_node_name(rig.get_sink()),
+    return {{PreflightCheck::kDrill, rig.get_node_name(rig.get_arbiter()),
              status ? "is not presenting" : status.error().message,
              "Start or reconnect the sink, then repeat the drill."}};
   }

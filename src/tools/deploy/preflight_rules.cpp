@@ -176,13 +176,13 @@ struct HostRules {
                   fmt::format("Free at least {} MB on the disk of its data directory.",
                               kMinFreeDiskBytes / kMegabyte));
     }
-    if (inspection.median_sync_us > kMaxSyncUs && node != config.rig.get_sink()) {
+    if (inspection.median_sync_us > kMaxSyncUs && !(node && config.rig.is_sink(*node))) {
       add_finding(kSyncTime,
                   fmt::format("needs {} us for a sync; the limit is {}", *inspection.median_sync_us,
                               kMaxSyncUs),
                   "Put its data directory on an SSD without other load.");
     }
-    if (endpoint.id == config.rig.get_sink() || !observation.status) return;
+    if (config.rig.is_sink(endpoint.id) || !observation.status) return;
     const auto version = format_media_version(observation.status->media_version);
     if (std::ranges::count(inspection.media_versions, version) == 0) {
       add_finding(kMedia, fmt::format("lacks files of the active media version {}", version),

@@ -35,7 +35,7 @@ std::optional<NodeStatus> find_status(const ClusterClient& client, const Rig& ri
                                       VoterSet healthy_voters, const auto& condition) {
   auto sources = rig.list_nodes(Role::kVoter);
   std::erase_if(sources, [&](NodeId voter) { return !healthy_voters[voter.value]; });
-  sources.insert(sources.begin(), rig.get_sink());
+  sources.insert(sources.begin(), rig.get_arbiter());
   for (const NodeId source : sources) {
     if (auto status = client.fetch_status(source); status && condition(*status)) return *status;
   }

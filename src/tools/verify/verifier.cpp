@@ -89,7 +89,7 @@ void Verifier::report_missing_frame_logs() {
   const bool has_first_sink_run =
       first_tick && first_tick->value <= evidence_.rig.frame_rate.count_frames(kMaxFirstTickDelay);
   if (!has_first_sink_run &&
-      interpreter_.is_replaced_after(evidence_.rig.get_sink(), performance.start_index)) {
+      interpreter_.is_replaced_after(evidence_.rig.get_first_sink(), performance.start_index)) {
     add_cause(
         "the sink was replaced, and its former host has their frame logs; deployment.md says how "
         "to add them");

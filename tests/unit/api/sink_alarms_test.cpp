@@ -35,7 +35,7 @@ TEST_F(SinkAlarmsTest, FailingSinkWithoutAPictureAdvisesItsRestartNow) {
   status.leader.reset();
   status.recovery_state.reset();
   status.presenting = false;
-  EXPECT_THAT(list_alarms(status, rig.get_sink(), rig),
+  EXPECT_THAT(list_alarms(status, rig.get_first_sink(), rig),
               Contains(FieldsAre("cue_log_failing", HasSubstr("restart the sink now"))));
 }
 
@@ -43,7 +43,7 @@ TEST_F(SinkAlarmsTest, FailingSinkWithAPictureRefersToTheVoters) {
   status.cue_log_failing = true;
   status.leader.reset();
   status.recovery_state.reset();
-  EXPECT_THAT(list_alarms(status, rig.get_sink(), rig),
+  EXPECT_THAT(list_alarms(status, rig.get_first_sink(), rig),
               Contains(FieldsAre("cue_log_failing", HasSubstr("now if a voter's alarm"))));
 }
 
@@ -58,7 +58,7 @@ TEST_F(SinkAlarmsTest, RestartOfAFailingSinkWaitsIfNoVoterNeedsItsLog) {
 
 TEST_F(SinkAlarmsTest, SinkThatReceivesNoEntryRaisesAnAlarm) {
   status.feed_stalled = true;
-  EXPECT_THAT(list_alarms(status, rig.get_sink(), rig),
+  EXPECT_THAT(list_alarms(status, rig.get_first_sink(), rig),
               ElementsAre(FieldsAre("sink_feed_stalled", HasSubstr("MTU"))));
 }
 

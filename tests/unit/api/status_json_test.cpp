@@ -122,7 +122,7 @@ TEST_F(StatusJson, SuppressesSurfaceAlarmsWithoutTheSink) {
   status.surfaces[1] = {.dark = true};
   EXPECT_THAT(list_alarms(status, voter, rig),
               ElementsAre(match_alarm("sink_unreachable", "voter-0")));
-  EXPECT_THAT(list_alarms(status, rig.get_sink(), rig),
+  EXPECT_THAT(list_alarms(status, rig.get_first_sink(), rig),
               ElementsAre(match_alarm("sink_not_presenting", "voters")));
 }
 

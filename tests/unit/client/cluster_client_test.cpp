@@ -350,7 +350,7 @@ TEST_F(ClusterClientTest, SendsNoSecondCopyOfARestore) {
   auto& voter = add_node(0);
   EXPECT_TRUE(is_acknowledged(client.send_sink_command(SinkVerb::kRestore)));
   status.recovery_state.reset();
-  auto& sink = add_node(config.rig.get_sink().value, {{kNoSinkReply, Reply()}});
+  auto& sink = add_node(config.rig.get_first_sink().value, {{kNoSinkReply, Reply()}});
   EXPECT_EQ(client.send_sink_command(SinkVerb::kRestore).value().status, ReplyStatus::kUnconfirmed);
   EXPECT_THAT(sink.get_history(), ElementsAre("sink command"));
   EXPECT_THAT(voter.get_history(), ElementsAre("sink command"));
@@ -359,7 +359,7 @@ TEST_F(ClusterClientTest, SendsNoSecondCopyOfARestore) {
 TEST_F(ClusterClientTest, MutesThroughAVoterOnlyIfTheSinkIsUnreachable) {
   auto& voter = add_node(1);
   EXPECT_TRUE(is_acknowledged(client.send_sink_command(SinkVerb::kMute)));
-  auto& sink = add_node(config.rig.get_sink().value);
+  auto& sink = add_node(config.rig.get_first_sink().value);
   EXPECT_TRUE(is_acknowledged(client.send_sink_command(SinkVerb::kMute)));
   EXPECT_THAT(voter.get_history(), ElementsAre("sink command"));
   EXPECT_THAT(sink.get_history(), ElementsAre("sink command"));

@@ -30,7 +30,7 @@ class DowntimeTest : public testing::Test {
   }
 
   Rig rig_ = fixtures::make_rig();
-  NodeContext context_{rig_, rig_.get_sink(), Incarnation(1)};
+  NodeContext context_{rig_, rig_.get_first_sink(), Incarnation(1)};
 };
 
 TEST_F(DowntimeTest, StartsAfterTheMarkedTickAndIsReportedOnce) {

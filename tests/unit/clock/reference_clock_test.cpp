@@ -44,7 +44,7 @@ class ReferenceClockTest : public testing::Test {
   Rig rig_ = fixtures::make_rig();
   std::vector<NodeId> voters_ = rig_.list_nodes(Role::kVoter);
   std::vector<NodeId> players_ = rig_.list_nodes(Role::kPlayer);
-  NodeContext context_{rig_, rig_.get_sink(), Incarnation(1)};
+  NodeContext context_{rig_, rig_.get_first_sink(), Incarnation(1)};
   std::optional<ReferenceClock> clock_{std::in_place, context_, ClockBound(), ShowTime(59min)};
 };
 

@@ -25,7 +25,7 @@ class Replacements : public testing::Test {
       initialize_cluster(directory_.get_path(),
                          {.surface_count = 1, .voter_count = 1, .asset_count = 1, .spare_count = 1})
           .value();
-  NodeId sink_ = config_.rig.get_sink();
+  NodeId sink_ = config_.rig.get_first_sink();
   HostTable hosts_;
 };
 

@@ -56,7 +56,7 @@ class ReleaseCheck : public testing::Test {
 };
 
 TEST_F(ReleaseCheck, RestartRefusesARigOfAnEarlierRelease) {
-  const FakeEndpoint sink(config_, config_.rig.get_sink(), std::nullopt);
+  const FakeEndpoint sink(config_, config_.rig.get_first_sink(), std::nullopt);
   const FakeEndpoint spare(config_, spare_, std::nullopt);
   const auto result = restart_endpoints(config_, {spare_}, ignore_progress_);
   ASSERT_FALSE(result);

@@ -31,7 +31,7 @@ class ReplaceGuard : public testing::Test {
   ClusterStatus status_ = make_healthy_status(config_.rig);
   ClusterStatus first_status_;
   TestServer sink_{config_.rig,
-                   config_.rig.get_sink(),
+                   config_.rig.get_first_sink(),
                    {.host = "127.0.0.1", .operator_token = "operator"},
                    {.on_input = [this] {
                      if (sink_.take_input().status_requested)
@@ -46,7 +46,7 @@ TEST_F(ReplaceGuard, OneBlankTickDoesNotPermitMovingTheOnlyPlayer) {
 
 TEST_F(ReplaceGuard, OneStatusWithoutPresentationDoesNotPermitMovingTheSink) {
   first_status_.presenting = false;
-  EXPECT_THAT(get_error_message(check_node(config_.rig.get_sink())), HasSubstr("is presenting"));
+  EXPECT_THAT(get_error_message(check_node(config_.rig.get_first_sink())), HasSubstr("is presenting"));
 }
 
 TEST_F(ReplaceGuard, PermitsMovingAPlayerOfADarkSurface) {
@@ -71,7 +71,7 @@ TEST(PutOnAir, RepeatsATakeoverThatHadNoEffect) {
     if (command_count > 1) std::swap(status.surfaces[0].on_air, status.surfaces[0].standby);
     if (input.status_requested) sink->deliver_status(status);
   };
-  sink.emplace(config.rig, config.rig.get_sink(),
+  sink.emplace(config.rig, config.rig.get_first_sink(),
                HttpServerOptions{.host = "127.0.0.1", .operator_token = "operator"},
                ControlHubOptions{.on_input = answer_input});
   config.nodes.back().http_port = sink->get_port();

@@ -122,7 +122,7 @@ TEST_F(RigFile, RefusesTheNameOfASpareThatWasRemovedWithANode) {
   ASSERT_TRUE(generate_edited(R"(["s", "s"])", R"(["s"])"));
   const auto original = load_host("a");
   HostTable hosts;
-  hosts.merge_assignment({original.rig.get_sink(), 1, "s_2"});
+  hosts.merge_assignment({original.rig.get_first_sink(), 1, "s_2"});
   update_replacements_file(original, hosts);
   output_directory_ += "-2";
   const auto plan = generate_edited("", "", original.directory);

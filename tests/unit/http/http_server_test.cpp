@@ -65,7 +65,7 @@ TEST_F(HttpServerTest, RoutesCancelServiceAndRecover) {
 }
 
 TEST_F(HttpServerTest, ServesStatusButNoCuesOnTheSink) {
-  node = kRig.get_sink();
+  node = kRig.get_first_sink();
   auto connection = open_connection();
   expect_refusal(connection, format_post(format_cue("a")), 404, "not_found");
   connection.send_bytes(format_header("GET /v1/status?time=1", "viewer"));

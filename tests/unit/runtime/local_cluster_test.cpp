@@ -33,7 +33,7 @@ while true; do read -r -t 0.1 <>"$2/idle"; done
 class LocalClusterTest : public testing::Test {
  protected:
   LocalClusterTest() {
-    for (NodeId node; node.value < config.rig.get_node_count(); ++node) {
+    for (const NodeId node : config.rig.list_nodes()) {
       config.nodes.push_back(make_default_node(config.rig, node));
     }
     write_file(options.executable, kNodeScript, 0700);

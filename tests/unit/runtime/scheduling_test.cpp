@@ -51,8 +51,8 @@ TEST_F(SchedulingTest, RanksTheSinkAboveVotersAbovePlayers) {
   const auto get_priority = [&](NodeId node) {
     return apply_in_new_thread(node).parameters.sched_priority;
   };
-  if (get_priority(config.rig.get_sink()) == 0) GTEST_SKIP() << "SCHED_FIFO is not permitted";
-  EXPECT_GT(get_priority(config.rig.get_sink()), get_priority(voter));
+  if (get_priority(config.rig.get_first_sink()) == 0) GTEST_SKIP() << "SCHED_FIFO is not permitted";
+  EXPECT_GT(get_priority(config.rig.get_first_sink()), get_priority(voter));
   EXPECT_GT(get_priority(voter), get_priority(primary));
 }
 

@@ -34,7 +34,7 @@ class RecordedShow : public testing::Test {
   }
 
   [[nodiscard]] std::filesystem::path get_sink_directory() const {
-    return config.get_node(config.rig.get_sink()).data_directory;
+    return config.get_node(config.rig.get_first_sink()).data_directory;
   }
 
   [[nodiscard]] MediaDigestFunction make_digest_function() const {

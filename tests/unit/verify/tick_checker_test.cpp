@@ -169,7 +169,7 @@ TEST_F(TickChecks, DoesNotClaimACueInAGapOrOnABlankTick) {
 TEST_F(TickChecks, WarnsOfTheFrameLogsOfAReplacedSink) {
   operations.emplace_back(HostAssignment{NodeId(0), 1, "spare-0"});
   EXPECT_FALSE(verify_show().incomplete);
-  operations.emplace_back(HostAssignment{rig.get_sink(), 1, "spare-1"});
+  operations.emplace_back(HostAssignment{rig.get_first_sink(), 1, "spare-1"});
   expect_violations({});
   EXPECT_TRUE(report.incomplete);
   EXPECT_THAT(report.warnings, ElementsAre(testing::HasSubstr("the sink was replaced")));

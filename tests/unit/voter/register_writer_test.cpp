@@ -12,7 +12,7 @@ struct RegisterWriterTest : StateMachineFixture {
         verb, {}, {context.now - min_age, 1s - min_age, stream_id}, {.time = ShowTime(1h)}));
   }
   [[nodiscard]] bool is_muted() const {
-    return registers.get_write(context.rig.get_sink()).is_set();
+    return registers.get_write(context.rig.get_mute_register()).is_set();
   }
 
   OutputRegisters registers;

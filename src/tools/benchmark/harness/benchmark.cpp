@@ -61,7 +61,7 @@ BenchmarkResult Benchmark::finish_show(const TickObserver& tick_observer,
 
   for (const auto& [start, end] : stall_probe_.list_stalls()) stalls_.emplace_back(start, end);
   write_evidence_files();
-  const auto sink_offset = clock_offsets_.at(get_rig().get_sink().value);
+  const auto sink_offset = clock_offsets_.at(get_rig().get_first_sink().value);
   const auto observe_tick = [&](const ClosedTick& tick) {
     auto& summary = ticks_[tick.tick] = summarize_tick(tick, get_rig(), excluded_surface_);
     summary.nominal_start -= sink_offset;
@@ -177,7 +177,7 @@ void Benchmark::shift_evidence_times(Duration offset) {
 
 /// The files hold readings of the sink's clock. A history can be too large to convert in a copy.
 void Benchmark::write_evidence_files() {
-  const auto sink_offset = clock_offsets_.at(get_rig().get_sink().value);
+  const auto sink_offset = clock_offsets_.at(get_rig().get_first_sink().value);
   const auto& directory = get_config().directory;
   shift_evidence_times(sink_offset);
   write_history_file(directory / kHistoryFileName, history_, get_rig());

@@ -65,7 +65,7 @@ ClusterStatus SupervisedCluster::wait_until_healthy() {
 }
 
 ClusterStatus SupervisedCluster::fetch_sink_status() const {
-  return unwrap_result(client_.fetch_status(get_rig().get_sink()));
+  return unwrap_result(client_.fetch_status(get_rig().get_arbiter()));
 }
 
 MediaStatus SupervisedCluster::fetch_media_status(NodeId player) const {
@@ -109,12 +109,12 @@ void SupervisedCluster::poll_cluster() {
                                          description, get_log_path(node).string()));
   }
   leader_cpu_.sample_process(get_pid(leader_));
-  sink_cpu_.sample_process(get_pid(get_rig().get_sink()));
+  sink_cpu_.sample_process(get_pid(get_rig().get_arbiter()));
   if (progress_.is_status_due()) print_status();
 }
 
 void SupervisedCluster::print_status() {
-  const auto status = client_.fetch_status(get_rig().get_sink());
+  const auto status = client_.fetch_status(get_rig().get_arbiter());
   if (!status || !status->show_frame) return;
   progress_.print_status(fmt::format(
       "frame {}, leader {}, {}/{} standbys, {} acknowledgements", status->show_frame->value,
@@ -125,7 +125,7 @@ void SupervisedCluster::print_status() {
 Result<ClusterStatus> SupervisedCluster::check_health() const {
   const auto& rig = get_rig();
   std::vector<ClusterStatus> statuses;
-  for (NodeId node; node <= rig.get_sink(); ++node) {
+  for (const NodeId node : rig.list_voters_and_sinks()) {
     auto status = client_.fetch_status(node);
     if (!status) return tl::unexpected(status.error());
     const auto voter_count = status->healthy_voters.count();

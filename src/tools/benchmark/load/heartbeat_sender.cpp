@@ -38,7 +38,7 @@ void HeartbeatSender::send_until(LocalTime deadline) {
 }
 
 void HeartbeatSender::poll() {
-  const auto sink = context_.rig.get_sink();
+  const auto sink = context_.rig.get_first_sink();
   if (++message_count_ % 2 == 1) {
     context_.send_message(sink, PlayerReport{}, Delivery::kUrgent);
     return;

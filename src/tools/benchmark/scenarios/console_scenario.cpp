@@ -74,7 +74,7 @@ std::int64_t run_pages(const ClusterConfig& config, NodeId leader, Duration dura
   std::list<NodeLink> links;
   links.emplace_back(context, config, leader).subscribe_to_events();
   for (int page = 0; page < kPageCount; ++page) {
-    for (NodeId node; node <= config.rig.get_sink(); ++node) {
+    for (const NodeId node : config.rig.list_voters_and_sinks()) {
       NodeLink& link = links.emplace_back(context, config, node);
       if (node.value == page % config.rig.voter_count) {
         link.subscribe_to_events();

@@ -28,7 +28,8 @@ struct LoadSample {
 };
 
 LoadSample fetch_load_sample(const ClusterConfig& config) {
-  const auto metrics = unwrap_result(ClusterClient(config).fetch_metrics(config.rig.get_sink()));
+  const auto metrics =
+      unwrap_result(ClusterClient(config).fetch_metrics(config.rig.get_first_sink()));
   return {.frame = ShowFrame(std::llround(sum_metric(metrics, "cuelock_show_frame"))),
           .last_index = LogIndex(std::llround(sum_metric(metrics, "cuelock_last_index"))),
           .received_count = sum_metric(metrics, "cuelock_datagrams_received_total"),

@@ -203,7 +203,7 @@ LogIndex find_majority_index(const ClusterLogs& logs) {
 
 void check_log_agreement(const VerifierInput& evidence, VerificationReport& report) {
   const Log& authoritative = select_authoritative_log(evidence.logs);
-  for (NodeId node; node <= evidence.rig.get_sink(); ++node) {
+  for (const NodeId node : evidence.rig.list_voters_and_sinks()) {
     const Role role = evidence.rig.get_role(node);
     const Log& log = role == Role::kSink ? evidence.logs.sink : evidence.logs.voters.at(node.value);
     const LogIndex common_index = find_last_common_index(log, authoritative);

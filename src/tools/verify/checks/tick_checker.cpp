@@ -226,7 +226,7 @@ std::optional<Duration> TickChecker::measure_outage(const ClosedTick& tick,
   constexpr Duration kMinClockPause = 500ms;
   // Another host has an unrelated monotonic clock. A reboot only makes the difference smaller.
   if (!last_close_time_ || tick.downtime.clock_skipped ||
-      interpreter_.is_replaced_after(evidence_.rig.get_sink(), last_release_index_))
+      interpreter_.is_replaced_after(evidence_.rig.get_first_sink(), last_release_index_))
     return std::nullopt;
   const Duration outage = tick.presented_at - *last_close_time_;
   if (outage - missing_count * evidence_.rig.frame_rate.get_period() < kMinClockPause)
@@ -266,7 +266,7 @@ void TickChecker::group_records(const ClosedTick& tick) {
   const Rig& rig = evidence_.rig;
   for (auto& records : records_by_surface_) records.clear();
   for (const ClassifiedRecord& classified : tick.records) {
-    if (classified.player > rig.get_sink() && classified.player.value < rig.get_node_count()) {
+    if (rig.is_player(classified.player)) {
       records_by_surface_[rig.get_surface(classified.player).value].push_back(&classified);
     } else {
       report_.add_violation(Check::kDamagedRecording,

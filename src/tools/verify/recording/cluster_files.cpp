@@ -76,7 +76,7 @@ Result<ClusterLogs> read_cluster_logs(const ClusterConfig& config, DamageList& d
 }
 
 Result<> require_frame_logs(const ClusterConfig& config) {
-  if (!list_frame_logs(config.get_node(config.rig.get_sink()).data_directory).empty()) return {};
+  if (!list_frame_logs(config.get_node(config.rig.get_first_sink()).data_directory).empty()) return {};
   return make_error(
       "{} has no recording; if the nodes ran on other machines, use the result of `cuelock "
       "collect`",
@@ -85,7 +85,7 @@ Result<> require_frame_logs(const ClusterConfig& config) {
 
 Result<> read_frame_logs(const ClusterConfig& config, const TickHandler& handle_tick,
                          DamageList& damage) {
-  const auto& directory = config.get_node(config.rig.get_sink()).data_directory;
+  const auto& directory = config.get_node(config.rig.get_first_sink()).data_directory;
   std::optional<FrameLogId> previous = read_last_rotated_part(directory);
   RunProgress run;
   for (const auto& path : list_frame_logs(directory)) {

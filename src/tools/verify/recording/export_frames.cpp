@@ -25,7 +25,7 @@ class FrameCsvWriter {
     rows_.clear();
     SurfaceSet blank_surfaces = rig.get_all_surfaces();
     for (const auto& [player, incarnation, record, verdict] : tick.records) {
-      if (player <= rig.get_sink() || player.value >= rig.get_node_count()) {
+      if (!rig.is_player(player)) {
         ++unknown_player_record_count_;
         continue;
       }
