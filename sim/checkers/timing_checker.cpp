@@ -81,7 +81,8 @@ void TimingChecker::observe_tick(const ClosedTick& tick) {
       presented.insert(rig_.get_surface(classified.player));
   }
   if (!presented.empty()) last_presentation_time_ = now;
-  if (cluster_.get_host(rig_.get_first_sink()).get_process_fault_end() + kCatchUpTimeout > now) return;
+  if (cluster_.get_host(rig_.get_first_sink()).get_process_fault_end() + kCatchUpTimeout > now)
+    return;
   for (const auto surface : (rig_.get_all_surfaces() - presented).to_vector()) {
     for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
       const auto player = rig_.get_player(surface, slot);

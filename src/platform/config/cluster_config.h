@@ -29,6 +29,10 @@ inline constexpr std::int64_t kDefaultRepairRate = 50 * kMegabyte;
 inline constexpr std::int64_t kDefaultFrameLogBudgetBytes = 20'000 * kMegabyte;
 inline constexpr std::size_t kMaxSpareCount = 16;
 
+[[nodiscard]] constexpr bool is_spare(NodeId endpoint) {
+  return endpoint >= kFirstSpareId;
+}
+
 /// Determines which secrets a cluster directory holds.
 enum class DirectoryProfile : std::uint8_t {
   kComplete,  ///< The cluster key and the tokens.
@@ -71,7 +75,8 @@ struct ClusterConfig {
   DirectoryProfile profile = DirectoryProfile::kComplete;
   /// Indexed by NodeId. A node that `hosts` assigns to a spare has that spare's address.
   std::vector<NodeConfig> nodes;
-  /// Their ids follow those of the nodes. They have the ports and directories of every role.
+  /// Their ids start at kFirstSpareId, and are never stored or sent.
+  /// They have the ports and directories of every role.
   std::vector<NodeConfig> spares;
   /// The replacements that this directory knows of.
   HostTable hosts;
@@ -93,9 +98,14 @@ struct ClusterConfig {
   std::string operator_token;
   std::string viewer_token;
 
+  [[nodiscard]] std::size_t get_endpoint_count() const { return nodes.size() + spares.size(); }
+  /// The position of a node or spare in `list_endpoints`.
+  [[nodiscard]] std::size_t get_endpoint_index(NodeId endpoint) const {
+    return is_spare(endpoint) ? nodes.size() + (endpoint - kFirstSpareId) : endpoint.value;
+  }
   /// Also accepts the id of a spare.
   [[nodiscard]] const NodeConfig& get_node(NodeId node) const {
-    return node.value < nodes.size() ? nodes[node.value] : spares.at(node.value - nodes.size());
+    return is_spare(node) ? spares.at(node - kFirstSpareId) : nodes.at(node.value);
   }
   [[nodiscard]] std::filesystem::path get_chunk_table_path() const {
     return directory / kChunkTableFileName;

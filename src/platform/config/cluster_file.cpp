@@ -245,7 +245,7 @@ NodeConfig make_default_node(const Rig& rig, NodeId node) {
 }
 
 NodeConfig make_default_spare(const ClusterConfig& config, const std::string& name) {
-  return {.id = NodeId(config.rig.get_node_count() + config.spares.size()),
+  return {.id = kFirstSpareId + config.spares.size(),
           .name = name,
           .role = Role::kPlayer,
           .cluster_port = kDefaultClusterPort,

@@ -106,7 +106,7 @@ struct EndpointResolver::State {
   /// The keys are constant.
   std::map<std::string, Host> hosts;
   /// The host and the cluster port of each endpoint.
-  std::vector<std::pair<const Host*, std::uint16_t>> endpoints;
+  std::map<NodeId, std::pair<const Host*, std::uint16_t>> endpoints;
   std::atomic<std::int64_t> revision = 0;
 
   std::mutex mutex;
@@ -122,7 +122,7 @@ EndpointResolver::EndpointResolver(const ClusterConfig& config, Observer observe
   state_->control = config.control;
   state_->observer = std::move(observer);
   for (const NodeConfig& endpoint : list_endpoints(config)) {
-    state_->endpoints.emplace_back(&state_->hosts[endpoint.host], endpoint.cluster_port);
+    state_->endpoints[endpoint.id] = {&state_->hosts[endpoint.host], endpoint.cluster_port};
     auto& lookup = state_->lookups[endpoint.host];
     if (is_numeric_host(endpoint.host)) lookup = resolve_address(endpoint.host, 0);
   }
@@ -145,7 +145,7 @@ EndpointResolver::~EndpointResolver() {
 }
 
 sockaddr_in EndpointResolver::get_address(NodeId endpoint) const {
-  const auto& [host, port] = state_->endpoints.at(endpoint.value);
+  const auto& [host, port] = state_->endpoints.at(endpoint);
   return {AF_INET, htons(port), {host->address}};
 }
 

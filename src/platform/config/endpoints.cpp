@@ -46,16 +46,15 @@ bool has_other_cluster_id(const ClusterConfig& config, const std::filesystem::pa
 /// A node starts only after its assignment has committed, so its directory NAME.N proves that one.
 void add_stored_assignments(const ClusterConfig& config, const NodeConfig& endpoint,
                             HostTable& hosts) {
-  const bool is_spare = endpoint.id.value >= config.nodes.size();
   for (const auto& path : list_readable_entries(endpoint.data_directory)) {
     const auto node = config.find_node(path.stem().string());
     const std::string suffix = path.extension();
-    if (!node || suffix.empty() || (!is_spare && *node != endpoint.id)) continue;
+    if (!node || suffix.empty() || (!is_spare(endpoint.id) && *node != endpoint.id)) continue;
     std::int64_t generation = 0;
     const char* const end = suffix.data() + suffix.size();
     if (std::from_chars(suffix.data() + 1, end, generation).ptr == end && generation >= 1 &&
         generation <= kMaxHostGeneration && !has_other_cluster_id(config, path)) {
-      hosts.merge_assignment({*node, generation, is_spare ? endpoint.name : ""});
+      hosts.merge_assignment({*node, generation, is_spare(endpoint.id) ? endpoint.name : ""});
     }
   }
 }
@@ -88,9 +87,14 @@ const NodeConfig& get_endpoint(const ClusterConfig& config, NodeId endpoint) {
 
 std::vector<NodeConfig> list_endpoints(const ClusterConfig& config) {
   std::vector<NodeConfig> endpoints;
-  for (NodeId id; id.value < config.nodes.size() + config.spares.size(); ++id) {
-    endpoints.push_back(get_endpoint(config, id));
-  }
+  for (const NodeConfig& node : config.nodes) endpoints.push_back(get_endpoint(config, node.id));
+  std::ranges::copy(config.spares, std::back_inserter(endpoints));
+  return endpoints;
+}
+
+std::vector<NodeId> list_endpoint_ids(const ClusterConfig& config) {
+  auto endpoints = config.rig.list_nodes();
+  for (const NodeConfig& spare : config.spares) endpoints.push_back(spare.id);
   return endpoints;
 }
 
@@ -108,7 +112,7 @@ NodeId get_assigned_endpoint(const ClusterConfig& config, const HostTable& hosts
 
 std::optional<NodeId> find_assigned_node(const ClusterConfig& config, const HostTable& hosts,
                                          NodeId endpoint) {
-  if (endpoint.value >= config.nodes.size()) return hosts.find_node(config.get_node(endpoint).name);
+  if (is_spare(endpoint)) return hosts.find_node(config.get_node(endpoint).name);
   return get_assigned_endpoint(config, hosts, endpoint) == endpoint ? std::optional(endpoint)
                                                                     : std::nullopt;
 }
@@ -121,8 +125,9 @@ void apply_host_table(ClusterConfig& config, const HostTable& hosts) {
   config.hosts = hosts;
   for (const HostAssignment& assignment : hosts.list_assignments()) {
     const NodeId id = assignment.node;
-    config.replaced_nodes[id] = endpoints.at(id.value);
-    move_node(config, endpoints[get_assigned_endpoint(config, hosts, id).value], assignment,
+    config.replaced_nodes[id] = endpoints.at(config.get_endpoint_index(id));
+    const NodeId endpoint = get_assigned_endpoint(config, hosts, id);
+    move_node(config, endpoints[config.get_endpoint_index(endpoint)], assignment,
               config.nodes.at(id.value));
   }
 }

@@ -9,8 +9,9 @@
 namespace cuelock {
 
 [[nodiscard]] const NodeConfig& get_endpoint(const ClusterConfig& config, NodeId endpoint);
-/// The nodes and then the spares, indexed by their ids.
+/// The nodes and then the spares, indexed by `get_endpoint_index`.
 [[nodiscard]] std::vector<NodeConfig> list_endpoints(const ClusterConfig& config);
+[[nodiscard]] std::vector<NodeId> list_endpoint_ids(const ClusterConfig& config);
 [[nodiscard]] std::optional<NodeConfig> find_endpoint(const ClusterConfig& config,
                                                       std::string_view name);
 

@@ -78,9 +78,10 @@ void assign_loopback_hosts(ClusterConfig& config) {
   const std::size_t first_subnet = random() % (256 / kSubnetsPerCluster) * kSubnetsPerCluster;
   for (auto* nodes : {&config.nodes, &config.spares}) {
     for (NodeConfig& node : *nodes) {
-      node.host = fmt::format("127.{}.{}.{}", second_octet,
-                              first_subnet + (node.id.value / kHostsPerSubnet),
-                              1 + (node.id.value % kHostsPerSubnet));
+      const auto index = config.get_endpoint_index(node.id);
+      node.host =
+          fmt::format("127.{}.{}.{}", second_octet, first_subnet + (index / kHostsPerSubnet),
+                      1 + (index % kHostsPerSubnet));
     }
   }
 }

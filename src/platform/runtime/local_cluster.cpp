@@ -20,12 +20,6 @@ namespace {
 /// The time between SIGTERM and SIGKILL.
 constexpr Duration kTerminationTimeout = 10s;
 
-std::vector<NodeId> list_all_nodes(const ClusterConfig& config) {
-  std::vector<NodeId> nodes;
-  std::ranges::transform(list_endpoints(config), std::back_inserter(nodes), &NodeConfig::id);
-  return nodes;
-}
-
 std::string describe_exit(int wait_status) {
   return WIFSIGNALED(wait_status) ? fmt::format("was killed by signal {}", WTERMSIG(wait_status))
                                   : fmt::format("exited with status {}", WEXITSTATUS(wait_status));
@@ -36,7 +30,8 @@ std::string describe_exit(int wait_status) {
 LocalCluster::LocalCluster(ClusterConfig config, LocalClusterOptions options)
     : config_(std::move(config)),
       options_(std::move(options)),
-      pids_(config_.nodes.size() + config_.spares.size()) {}
+      endpoints_(list_endpoint_ids(config_)),
+      pids_(config_.get_endpoint_count()) {}
 
 LocalCluster::~LocalCluster() {
   try {
@@ -56,15 +51,16 @@ void LocalCluster::start_nodes(std::span<const NodeId> nodes) {
 }
 
 void LocalCluster::start_all_nodes() {
-  start_nodes(list_all_nodes(config_));
+  start_nodes(endpoints_);
 }
 
 void LocalCluster::start_node(NodeId node) {
   const SpawnOptions spawn_options{
       .arguments = {options_.executable, "node", config_.directory, config_.get_node(node).name},
       .output_path = get_log_path(node),
-      .clock_offset =
-          options_.clock_offsets.empty() ? Duration() : options_.clock_offsets.at(node.value)};
+      .clock_offset = options_.clock_offsets.empty()
+                          ? Duration()
+                          : options_.clock_offsets.at(config_.get_endpoint_index(node))};
   std::filesystem::create_directories(spawn_options.output_path.parent_path());
   // This thread alone owns the task, and so any exception in its result.
   std::packaged_task<pid_t()> task([&spawn_options] { return spawn_process(spawn_options); });
@@ -73,18 +69,18 @@ void LocalCluster::start_node(NodeId node) {
   const auto completion = done->get_future();
 
   const std::scoped_lock lock(mutex_);
-  CUELOCK_INVARIANT(!pids_.at(node.value));
+  CUELOCK_INVARIANT(!pids_.at(config_.get_endpoint_index(node)));
   spawner_.post_task([&task, done] {
     task();
     done->set_value();
   });
   completion.wait();
-  pids_[node.value] = pid.get();
+  pids_.at(config_.get_endpoint_index(node)) = pid.get();
 }
 
 void LocalCluster::signal_node(NodeId node, int signal) {
   const std::scoped_lock lock(mutex_);
-  if (const auto pid = pids_.at(node.value)) ::kill(*pid, signal);
+  if (const auto pid = pids_.at(config_.get_endpoint_index(node))) ::kill(*pid, signal);
 }
 
 void LocalCluster::kill_node(NodeId node) {
@@ -99,7 +95,7 @@ void LocalCluster::restart_node(NodeId node) {
 
 void LocalCluster::stop_all_nodes() {
   stop_nodes(config_.rig.list_sinks());
-  stop_nodes(list_all_nodes(config_));
+  stop_nodes(endpoints_);
 }
 
 void LocalCluster::stop_nodes(std::span<const NodeId> nodes) {
@@ -114,7 +110,7 @@ void LocalCluster::stop_nodes(std::span<const NodeId> nodes) {
 void LocalCluster::reap_node(NodeId node, Duration timeout) {
   // The pid is forgotten before it is reaped, so that no thread signals a reused pid.
   std::unique_lock lock(mutex_);
-  const auto pid = std::exchange(pids_.at(node.value), std::nullopt);
+  const auto pid = std::exchange(pids_.at(config_.get_endpoint_index(node)), std::nullopt);
   lock.unlock();
   if (pid) reap_process(*pid, timeout);
 }
@@ -122,8 +118,8 @@ void LocalCluster::reap_node(NodeId node, Duration timeout) {
 std::vector<NodeExit> LocalCluster::reap_exited_nodes() {
   const std::scoped_lock lock(mutex_);
   std::vector<NodeExit> exits;
-  for (NodeId node; node.value < pids_.size(); ++node) {
-    auto& pid = pids_[node.value];
+  for (const NodeId node : endpoints_) {
+    auto& pid = pids_.at(config_.get_endpoint_index(node));
     int wait_status = 0;
     if (!pid || ::waitpid(*pid, &wait_status, WNOHANG) == 0) continue;
     pid.reset();
@@ -134,7 +130,7 @@ std::vector<NodeExit> LocalCluster::reap_exited_nodes() {
 
 std::optional<pid_t> LocalCluster::get_pid(NodeId node) const {
   const std::scoped_lock lock(mutex_);
-  return pids_.at(node.value);
+  return pids_.at(config_.get_endpoint_index(node));
 }
 
 std::filesystem::path LocalCluster::get_log_path(NodeId node) const {

@@ -71,6 +71,7 @@ class LocalCluster {
 
   const ClusterConfig config_;
   const LocalClusterOptions options_;
+  const std::vector<NodeId> endpoints_;
   mutable std::mutex mutex_;
   std::vector<std::optional<pid_t>> pids_;
   /// The parent-death signal is sent when the forking thread ends, so one thread forks all

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include "config/endpoints.h"
 #include "maintenance/host_datagram.h"
 #include "system/background_priority.h"
 #include "wire/secure_channel.h"
@@ -63,10 +64,10 @@ void HostAnnouncer::send_assignments(const HostTable& hosts) {
   }
   if (assignments.empty()) return;
   if (!socket_) socket_.emplace(endpoint_.get_source_address(), kMaxDatagramBytes);
-  const auto endpoint_count = endpoint_.config.nodes.size() + endpoint_.config.spares.size();
+  const auto endpoints = list_endpoint_ids(endpoint_.config);
   for (const HostAssignment& assignment : assignments) {
     const std::string datagram = seal_host_datagram(endpoint_.config.cluster_key, assignment);
-    for (NodeId id; id.value < endpoint_count; ++id) {
+    for (const NodeId id : endpoints) {
       socket_->send_batch(get_deferred_address(endpoint_.resolver.get_address(id)), datagram);
     }
   }

@@ -13,7 +13,7 @@ inline constexpr Duration kMaintenanceConnectTimeout = 2s;
 /// A blocking client of one endpoint. Each call uses a new connection.
 class MaintenanceClient {
  public:
-  /// `endpoint` is an index of `list_endpoints`. `config` must outlive the client.
+  /// `endpoint` is the id of a node or a spare. `config` must outlive the client.
   MaintenanceClient(const ClusterConfig& config, NodeId endpoint,
                     Duration connect_timeout = kMaintenanceConnectTimeout);
   /// A client of the endpoint that runs `node` according to `config.hosts`.

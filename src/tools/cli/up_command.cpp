@@ -20,8 +20,7 @@ constexpr Duration kExitPollInterval = 100ms;
 
 void print_started_nodes(const LocalCluster& cluster, std::span<const NodeId> nodes) {
   const ClusterConfig& config = cluster.get_config();
-  fmt::print("Started {} of {} nodes, with logs in {}\n", nodes.size(),
-             config.nodes.size() + config.spares.size(),
+  fmt::print("Started {} of {} nodes, with logs in {}\n", nodes.size(), config.get_endpoint_count(),
              cluster.get_log_path(nodes.front()).parent_path().string());
   for (const NodeConfig& node : config.nodes) {
     if (node.role != Role::kPlayer) fmt::print("  {:8} {}\n", node.name, node.get_http_url());

@@ -31,11 +31,12 @@ std::vector<ConsoleGroup> read_console_groups(const std::string& exported_show) 
 RigObservation observe_rig(const ClusterConfig& config) {
   RigObservation observation;
   auto& inspections = observation.inspections;
-  inspections.resize(config.nodes.size() + config.spares.size());
+  const auto endpoints = list_endpoint_ids(config);
+  inspections.resize(endpoints.size());
   std::atomic<std::size_t> next_index = 0;
   const auto inspect_hosts = [&] {
     for (std::size_t index = next_index++; index < inspections.size(); index = next_index++) {
-      inspections[index] = MaintenanceClient(config, NodeId(index)).inspect_host();
+      inspections[index] = MaintenanceClient(config, endpoints[index]).inspect_host();
     }
   };
   std::vector<std::jthread> threads;
@@ -64,7 +65,9 @@ std::vector<PreflightFinding> check_tls(const ClusterConfig& config,
   const ClusterClient client(config);
   std::vector<PreflightFinding> findings;
   for (const NodeConfig& endpoint : list_endpoints(config)) {
-    if (endpoint.http_port == 0 || !observation.inspections.at(endpoint.id.value)) continue;
+    if (endpoint.http_port == 0 ||
+        !observation.inspections.at(config.get_endpoint_index(endpoint.id)))
+      continue;
     if (const auto result = check_tls_files(config, endpoint.id); !result) {
       findings.push_back({PreflightCheck::kTls, endpoint.name, result.error().message,
                           "Give every voter, the sink and every spare a key and a certificate that "

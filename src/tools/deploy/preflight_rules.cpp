@@ -42,8 +42,8 @@ struct HostRules {
   }
 
   void evaluate_endpoint() const {
-    const auto& inspection = observation.inspections.at(endpoint.id.value);
-    if (!node && endpoint.id.value < config.nodes.size()) {
+    const auto& inspection = observation.inspections.at(config.get_endpoint_index(endpoint.id));
+    if (!node && !is_spare(endpoint.id)) {
       add_finding(
           kHosts, fmt::format("runs on {}", config.hosts.get_assignment(endpoint.id).spare),
           fmt::format("When its own host is repaired: cuelock replace {} --restore", endpoint.name),
@@ -147,8 +147,8 @@ struct HostRules {
     for (const auto& [peer, sent_count, lost_count, round_trip_us] : inspection.links) {
       // A host that does not answer has a finding of its own.
       const auto id = config.find_node(peer);
-      if (!id ||
-          !observation.inspections.at(get_assigned_endpoint(config, config.hosts, *id).value))
+      if (!id || !observation.inspections.at(
+                     config.get_endpoint_index(get_assigned_endpoint(config, config.hosts, *id))))
         continue;
       if (lost_count > 0) {
         problems.push_back(fmt::format("lost {} of {} probes to {}", lost_count, sent_count, peer));

@@ -74,7 +74,8 @@ Result<> restart_in_order(const ClusterConfig& config, std::vector<NodeId> endpo
 Result<> restart_endpoints(const ClusterConfig& config, const std::vector<NodeId>& endpoints,
                            const ProgressHandler& report_progress) {
   // A restarted process runs the installed release, and the sink, which stays, must still hear it.
-  const NodeId sink_endpoint = get_assigned_endpoint(config, config.hosts, config.rig.get_arbiter());
+  const NodeId sink_endpoint =
+      get_assigned_endpoint(config, config.hosts, config.rig.get_arbiter());
   if (const auto result = check_release(config, sink_endpoint); !result) {
     return make_error("{}; for this upgrade, stop every node and then start them all",
                       result.error().message);

@@ -18,7 +18,8 @@ class ClockFollowerTest : public testing::Test {
     for (const auto end = context_.now + duration; context_.now < end; context_.now += 100us) {
       while (!replies_.empty() && replies_.begin()->first <= context_.now) {
         const auto reply = replies_.extract(replies_.begin());
-        follower_.receive_reply({rig_.get_first_sink(), Incarnation(2), reply.key()}, reply.mapped());
+        follower_.receive_reply({rig_.get_first_sink(), Incarnation(2), reply.key()},
+                                reply.mapped());
       }
       follower_.poll();
       for (const auto& outgoing : std::exchange(context_.outbox, {})) {

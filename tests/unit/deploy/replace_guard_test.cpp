@@ -46,7 +46,8 @@ TEST_F(ReplaceGuard, OneBlankTickDoesNotPermitMovingTheOnlyPlayer) {
 
 TEST_F(ReplaceGuard, OneStatusWithoutPresentationDoesNotPermitMovingTheSink) {
   first_status_.presenting = false;
-  EXPECT_THAT(get_error_message(check_node(config_.rig.get_first_sink())), HasSubstr("is presenting"));
+  EXPECT_THAT(get_error_message(check_node(config_.rig.get_first_sink())),
+              HasSubstr("is presenting"));
 }
 
 TEST_F(ReplaceGuard, PermitsMovingAPlayerOfADarkSurface) {

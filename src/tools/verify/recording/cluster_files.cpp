@@ -76,7 +76,8 @@ Result<ClusterLogs> read_cluster_logs(const ClusterConfig& config, DamageList& d
 }
 
 Result<> require_frame_logs(const ClusterConfig& config) {
-  if (!list_frame_logs(config.get_node(config.rig.get_first_sink()).data_directory).empty()) return {};
+  if (!list_frame_logs(config.get_node(config.rig.get_first_sink()).data_directory).empty())
+    return {};
   return make_error(
       "{} has no recording; if the nodes ran on other machines, use the result of `cuelock "
       "collect`",

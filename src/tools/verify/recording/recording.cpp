@@ -13,7 +13,8 @@ namespace {
 
 std::uintmax_t count_frame_log_bytes(const ClusterConfig& config) {
   std::uintmax_t byte_count = 0;
-  for (const auto& path : list_frame_logs(config.get_node(config.rig.get_first_sink()).data_directory)) {
+  for (const auto& path :
+       list_frame_logs(config.get_node(config.rig.get_first_sink()).data_directory)) {
     byte_count += std::filesystem::file_size(path);
   }
   return byte_count;
@@ -26,7 +27,8 @@ Result<VerifierInput> read_evidence(const ClusterConfig& config, const VerifyOpt
   VerifierInput evidence{config.rig, std::move(*logs)};
   evidence.is_live_copy = config.profile == DirectoryProfile::kArchive;
   evidence.frame_logs_rotated =
-      read_last_rotated_part(config.get_node(config.rig.get_first_sink()).data_directory).has_value();
+      read_last_rotated_part(config.get_node(config.rig.get_first_sink()).data_directory)
+          .has_value();
 
   auto history = read_recorded_history(config, options);
   if (!history) return tl::unexpected(history.error());
