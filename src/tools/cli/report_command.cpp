@@ -6,6 +6,7 @@
 #include "report/performance_pages.h"
 #include "system/files.h"
 #include "verify/miss_format.h"
+#include "verify/report_format.h"
 
 namespace cuelock {
 namespace {
@@ -14,6 +15,7 @@ struct ReportArguments {
   std::filesystem::path directory;
   std::string output_directory;
   std::optional<std::int64_t> performance;
+  bool strict = false;
   bool json = false;
 };
 
@@ -52,28 +54,31 @@ Result<ExitStatus> run_report(const ReportArguments& arguments) {
 
   boost::json::array results;
   std::string text;
-  for (const auto& [performance, passed, incomplete, lacks_earlier_frame_logs, misses, html] :
-       *pages) {
+  bool has_all_passed = true;
+  for (const auto& [performance, verification, html] : *pages) {
     const auto path = output_directory / fmt::format("performance-{}.html", performance.number);
     const std::string start_comment = format_start_comment(performance, config->cluster_id);
     preserve_other_page(path, start_comment);
-    const bool kept = lacks_earlier_frame_logs && std::filesystem::exists(path);
+    const bool kept = verification.lacks_earlier_frame_logs && std::filesystem::exists(path);
     if (!kept) write_file(path, html + start_comment);
+    const bool passed = verification.has_passed(arguments.strict);
+    has_all_passed = has_all_passed && passed;
+    const auto result = verification.get_result(arguments.strict);
     results.push_back({{"performance", performance.number},
                        {"name", performance.name},
                        {"passed", passed},
-                       {"incomplete", incomplete},
+                       {"result", kShowResultNames.at(static_cast<std::size_t>(result))},
+                       {"incomplete", verification.incomplete},
                        {"kept", kept},
                        {"path", path.string()},
-                       {"misses", encode_misses(misses)}});
-    text +=
-        fmt::format("Performance {} {}{}: {}{}\n", performance.number, passed ? "passed" : "FAILED",
-                    incomplete ? " (incomplete recording)" : "", path.string(),
-                    kept ? " (kept, because earlier frame logs are missing)" : "");
-    text += format_miss_lines(misses);
+                       {"misses", encode_misses(verification.misses)}});
+    text += fmt::format("Performance {} {}: {}{}\n", performance.number,
+                        format_result(verification, arguments.strict), path.string(),
+                        kept ? " (kept, because earlier frame logs are missing)" : "");
+    text += format_miss_lines(verification.misses);
   }
   fmt::print("{}", arguments.json ? boost::json::serialize(results) + "\n" : text);
-  return to_exit_status(std::ranges::all_of(*pages, &PerformancePage::passed));
+  return to_exit_status(has_all_passed);
 }
 
 }  // namespace
@@ -90,6 +95,8 @@ void add_report_command(CLI::App& program) {
       ->type_name("DIRECTORY");
   command.add_option("--performance", arguments->performance,
                      "Number of the only performance to report");
+  command.add_flag("--strict", arguments->strict,
+                   "Also fail on a blackout, and on any blank or late tick outside host stalls");
   add_json_flag(command, arguments->json);
 }
 

@@ -48,7 +48,7 @@ void add_verify_command(CLI::App& program) {
   command.add_option("--performance", arguments->options.performance,
                      "Check only the performance with this number");
   command.add_flag("--strict", arguments->strict,
-                   "Also fail on any blank or late tick outside host stalls");
+                   "Also fail on a blackout, and on any blank or late tick outside host stalls");
   add_json_flag(command, arguments->json);
 }
 

@@ -11,6 +11,7 @@
 #include "base/invariant.h"
 #include "report/plot.h"
 #include "verify/miss_format.h"
+#include "verify/report_format.h"
 
 namespace cuelock::report {
 namespace {
@@ -197,6 +198,13 @@ struct PageEncoder {
                     {"has_min_outage", gap.min_outage.has_value()},
                     {"min_outage", fmt::format("{:.1f} s", gap.min_outage.value_or(0s) / 1.0s)}};
     };
+    const auto& blackouts = verification.blackouts;
+    const auto listed_blackouts =
+        std::span(blackouts).first(std::min(blackouts.size(), kMaxListedEvents));
+    const auto encode_blackout = [&](const Blackout& blackout) {
+      return Object{{"time", axis.format_time(blackout.first_tick)},
+                    {"description", describe_blackout(blackout)}};
+    };
     const auto encode_refusal_count = [](const auto& entry) {
       return Object{{"name", std::string(get_reason_code(entry.first))},
                     {"count", format_count(entry.second)}};
@@ -210,7 +218,10 @@ struct PageEncoder {
             {"frame_rate", format_frame_rate(rig.frame_rate)},
             {"lead_frames", leads.empty() ? fmt::to_string(rig.lead_frames)
                                           : fmt::to_string(fmt::join(leads, " and "))},
-            {"passed", verification.has_passed()},
+            {kShowResultNames.at(static_cast<std::size_t>(verification.get_result())), true},
+            {"interruptions", verification.describe_interruptions()},
+            {"blackouts",
+             encode_table(std::ssize(blackouts), encode_list(listed_blackouts, encode_blackout))},
             {"incomplete", verification.incomplete},
             {"first_tick", fmt::to_string(ticks.first_tick.value_or(axis.first_frame).value)},
             {"promises", encode_list(verification.evaluate_promises(), encode_promise)},
@@ -231,7 +242,6 @@ struct PageEncoder {
             {"refused_count", format_count(summary.refusals.total_count)},
             {"refusal_counts", encode_list(summary.refusal_counts, encode_refusal_count)},
             {"has_missed_cues", misses.missed.total_count > 0},
-            {"missed_quantity", format_quantity(misses.missed.total_count, "cue")},
             {"missed_count", format_count(misses.missed.total_count)},
             {"unverified_count", format_count(misses.unverified.total_count)},
             {"miss_tables", List{encode_miss_table("missed", misses.missed),

@@ -41,12 +41,8 @@ Result<std::vector<PerformancePage>> render_performance_pages(const ClusterConfi
     const auto history = read_recorded_history(config);
     if (!history) return tl::unexpected(history.error());
     for (const ClientAttempt& attempt : history->attempts) summary.add_attempt(attempt);
-    pages.push_back({.performance = performance,
-                     .passed = verification->has_passed(),
-                     .incomplete = verification->incomplete,
-                     .lacks_earlier_frame_logs = verification->lacks_earlier_frame_logs,
-                     .misses = verification->misses,
-                     .html = render_page(summary, *verification, labels, config.rig)});
+    pages.push_back(
+        {performance, *verification, render_page(summary, *verification, labels, config.rig)});
   }
   if (number && pages.empty()) {
     return make_error("{} has no recording of performance {}; its performances are 1 to {}",

@@ -11,11 +11,7 @@ namespace cuelock {
 
 struct PerformancePage {
   RecordedPerformance performance;
-  bool passed = false;
-  bool incomplete = false;
-  /// If true, an earlier page of this performance may have ticks that this one lacks.
-  bool lacks_earlier_frame_logs = false;
-  MissFigures misses;
+  VerificationReport verification;
   std::string html;
 };
 

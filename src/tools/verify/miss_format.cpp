@@ -75,11 +75,6 @@ std::vector<std::string> list_surface_names(const MissedCue& cue, const MissFigu
   return names;
 }
 
-std::string format_miss_suffix(const MissFigures& misses) {
-  const auto count = misses.missed.total_count;
-  return count == 0 ? "" : fmt::format("; {} MISSED", format_quantity(count, "cue"));
-}
-
 std::string format_miss_lines(const MissFigures& misses) {
   return format_cue_lines("Missed cue", misses.missed, kMaxMissedLineCount, misses) +
          format_cue_lines("Unverified cue", misses.unverified, kMaxUnverifiedLineCount, misses);

@@ -11,9 +11,6 @@ namespace cuelock {
 [[nodiscard]] std::vector<std::string> list_surface_names(const MissedCue& cue,
                                                           const MissFigures& misses);
 
-/// For example "; 2 cues MISSED". Empty if no cue is known to be missed.
-[[nodiscard]] std::string format_miss_suffix(const MissFigures& misses);
-
 /// One line for each of the first missed and unverified cues, and the counts of the others.
 [[nodiscard]] std::string format_miss_lines(const MissFigures& misses);
 

@@ -12,12 +12,13 @@ namespace cuelock {
 /// Limits each cause separately, so that the cues of rotated frame logs displace no others.
 inline constexpr std::int64_t kMaxListedCuesPerCause = 10'000;
 
-/// Why the recording has no presented record of a frame; docs/operating/verification.md defines the
+/// Why the recording does not show a frame; docs/operating/verification.md defines the
 /// values.
 enum class MissCause : std::uint8_t {
   kSurfaceBlank,
   kSinkDown,
   kClockSkipped,
+  kMutedByRestart,
   // With the following causes, the sink may have presented the frame.
   kSinkRestarted,
   kNotRecorded,
@@ -33,6 +34,7 @@ inline constexpr auto kMissCauseTexts = std::to_array<MissCauseText>({
     {"surface_blank", "no player delivered the frame"},
     {"sink_down", "the sink was down"},
     {"clock_skipped", "a restart of the rig skipped the frame"},
+    {"muted_after_restart", "the outputs were still muted after a restart"},
     {"sink_restarted", "the frame log has a gap at a restart of the sink"},
     {"not_recorded", "the frame log lacks the tick"},
 });
@@ -61,6 +63,7 @@ struct MissedCueList {
   std::int64_t total_count = 0;
   /// The first kMaxListedCuesPerCause of each cause, in execution order.
   std::vector<MissedCue> cues;
+  std::int64_t acknowledged_count = 0;
 };
 
 struct MissFigures {

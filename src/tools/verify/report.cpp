@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/invariant.h"
 
 namespace cuelock {
@@ -154,8 +156,36 @@ std::size_t get_promise_number(Check check) {
   return describe_check(check).promise_number;
 }
 
+const RecordedPerformance* VerificationReport::find_performance(ShowFrame frame) const {
+  const auto performance = std::ranges::partition_point(performances, [&](const auto& other) {
+    return other.end_frame && *other.end_frame <= frame;
+  });
+  return performance != performances.end() && performance->contains(frame) ? &*performance
+                                                                           : nullptr;
+}
+
 bool VerificationReport::has_passed(bool strict) const {
-  return violations.empty() && (!strict || (ticks.defects_outside_stalls.any == 0 && !lacks_ticks));
+  return violations.empty() &&
+         (!strict || (ticks.defects_outside_stalls.any == 0 && !lacks_ticks && blackouts.empty()));
+}
+
+ShowResult VerificationReport::get_result(bool strict) const {
+  if (!has_passed(strict)) return ShowResult::kFailed;
+  return describe_interruptions().empty() ? ShowResult::kPassed : ShowResult::kInterrupted;
+}
+
+std::string VerificationReport::describe_interruptions() const {
+  std::vector<std::string> parts;
+  if (!blackouts.empty()) {
+    Duration duration{};
+    for (const Blackout& blackout : blackouts) duration += blackout.get_duration();
+    parts.push_back(fmt::format("black for {:.1f} s", duration / 1.0s));
+  }
+  if (ticks.dark_interval_count > 0)
+    parts.push_back(format_quantity(ticks.dark_interval_count, "dark interval"));
+  if (misses.missed.total_count > 0)
+    parts.push_back(format_quantity(misses.missed.total_count, "cue") + " missed");
+  return fmt::to_string(fmt::join(parts, "; "));
 }
 
 std::array<PromiseResult, kPromiseCount> VerificationReport::evaluate_promises() const {
@@ -172,6 +202,8 @@ std::array<PromiseResult, kPromiseCount> VerificationReport::evaluate_promises()
     if (!failed_checks.empty()) {
       results[index] = {name, title, PromiseStatus::kViolated,
                         fmt::format("{}", fmt::join(failed_checks, ", "))};
+    } else if (index == 0 && misses.missed.acknowledged_count > 0) {
+      results[index] = {name, title, PromiseStatus::kMissed, evidence[index].summary_if_present};
     } else if (evidence[index].present) {
       results[index] = {name, title, PromiseStatus::kHeld, evidence[index].summary_if_present};
     } else {

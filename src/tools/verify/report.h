@@ -19,6 +19,8 @@ namespace cuelock {
 
 inline constexpr std::size_t kPromiseCount = 6;
 inline constexpr std::int64_t kMaxTakeoverBlankTicks = 2;
+/// A longer blank interval at the end of the recording is probably not a shutdown.
+inline constexpr Duration kMaxShutdownDuration = 2s;
 inline constexpr std::size_t kMaxViolationExamples = 5;
 /// The length of the lists of takeovers, blank intervals and gaps. Their counts are not limited.
 inline constexpr std::size_t kMaxListedEvents = 2000;
@@ -113,6 +115,20 @@ struct RecordingGap {
   std::optional<Duration> min_outage;
 };
 
+/// An interval of a performance in which no surface had a picture, by cause.
+struct Blackout {
+  ShowFrame first_tick;
+  Duration sink_down_duration{};
+  /// Under the mute with which the rig restarted.
+  Duration muted_duration{};
+  /// Every surface was blank, or the tick was late.
+  Duration blank_duration{};
+
+  [[nodiscard]] Duration get_duration() const {
+    return sink_down_duration + muted_duration + blank_duration;
+  }
+};
+
 struct TickFigures {
   std::optional<ShowFrame> first_tick;
   std::int64_t tick_count = 0;
@@ -190,9 +206,14 @@ struct RecordedPerformance {
   }
 };
 
-enum class PromiseStatus : std::uint8_t { kHeld, kViolated, kNoEvidence };
+enum class PromiseStatus : std::uint8_t { kHeld, kViolated, kNoEvidence, kMissed };
 /// Indexed by PromiseStatus.
-inline constexpr std::array kPromiseStatusNames{"held", "violated", "no_evidence"};
+inline constexpr std::array kPromiseStatusNames{"held", "violated", "no_evidence", "missed"};
+
+/// kInterrupted: no check failed, but the audience lost a picture or a cue.
+enum class ShowResult : std::uint8_t { kPassed, kInterrupted, kFailed };
+/// Indexed by ShowResult.
+inline constexpr std::array kShowResultNames{"passed", "interrupted", "failed"};
 
 struct PromiseResult {
   std::string name;  ///< "P1" to "P6".
@@ -206,6 +227,7 @@ struct VerificationReport {
   TickFigures ticks;
   CueFigures cues;
   MissFigures misses;
+  std::vector<Blackout> blackouts;
   HistoryFigures history;
   /// Findings that break no promise, such as a surface that was never presented.
   std::vector<std::string> warnings;
@@ -226,6 +248,9 @@ struct VerificationReport {
     return !selected_performance || selected_performance->contains(position);
   }
 
+  /// Null between the end of a performance and the start of the next.
+  [[nodiscard]] const RecordedPerformance* find_performance(ShowFrame frame) const;
+
   template <typename... Arguments>
   void add_violation(Check check, fmt::format_string<Arguments...> format,
                      Arguments&&... arguments) {
@@ -236,9 +261,12 @@ struct VerificationReport {
     }
   }
 
-  /// True without violations and, if `strict`, without `lacks_ticks` or defects outside host
-  /// stalls.
+  /// True without violations and, if `strict`, without `lacks_ticks`, blackouts or defects outside
+  /// host stalls.
   [[nodiscard]] bool has_passed(bool strict = false) const;
+  [[nodiscard]] ShowResult get_result(bool strict = false) const;
+  /// For example "black for 18.4 s; 2 cues missed". Empty if nothing interrupted the show.
+  [[nodiscard]] std::string describe_interruptions() const;
   [[nodiscard]] std::array<PromiseResult, kPromiseCount> evaluate_promises() const;
 };
 

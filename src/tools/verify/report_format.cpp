@@ -1,5 +1,7 @@
 #include "verify/report_format.h"
 
+#include <fmt/format.h>
+
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
@@ -14,7 +16,7 @@ namespace json = boost::json;
 constexpr std::size_t kMaxTextListLength = 10;
 
 std::string format_promises(const VerificationReport& report) {
-  constexpr std::array kStatusLabels{"held", "VIOLATED", "no evidence"};
+  constexpr std::array kStatusLabels{"held", "VIOLATED", "no evidence", "MISSED"};
   std::string text;
   for (const auto& [name, title, status, summary] : report.evaluate_promises()) {
     text += fmt::format("{}  {:<11}  {}\n{:17}{}\n", name,
@@ -63,6 +65,10 @@ std::string format_gap(const RecordingGap& gap) {
                      gap.sink_restarted ? "the sink restarted" : "not stored in the frame log");
 }
 
+std::string format_blackout(const Blackout& blackout) {
+  return fmt::format("from tick {}: {}", blackout.first_tick.value, describe_blackout(blackout));
+}
+
 std::string format_performance(const RecordedPerformance& performance) {
   return fmt::format(
       "{} {:?} from frame {}{}", performance.number, performance.name,
@@ -101,7 +107,7 @@ std::string format_figures(const VerificationReport& report) {
          format_row("Deferrals", "{} (at most {} frames each)", cues.deferred_count,
                     cues.max_deferral_frames) +
          format_row("Client attempts", "{}", report.history.attempt_count) +
-         format_performances(report) +
+         format_performances(report) + format_list("Blackout", report.blackouts, format_blackout) +
          format_list("Gap", ticks.gaps, format_gap, ticks.gap_count - ticks.gaps.size()) +
          format_list("Warning", report.warnings, std::identity());
 }
@@ -150,6 +156,18 @@ json::object encode_tick_figures(const TickFigures& ticks, const Rig& rig) {
           {"gaps", gaps}};
 }
 
+json::array encode_blackouts(const std::vector<Blackout>& blackouts) {
+  json::array array;
+  for (const Blackout& blackout : blackouts) {
+    array.push_back({{"first_tick", blackout.first_tick.value},
+                     {"duration_ms", blackout.get_duration() / 1ms},
+                     {"sink_down_ms", blackout.sink_down_duration / 1ms},
+                     {"muted_ms", blackout.muted_duration / 1ms},
+                     {"blank_ms", blackout.blank_duration / 1ms}});
+  }
+  return array;
+}
+
 json::object encode_cue_figures(const CueFigures& cues) {
   return {{"release_index", cues.release_index.value},
           {"released_count", cues.released_count},
@@ -178,19 +196,34 @@ json::array encode_performances(const VerificationReport& report) {
 
 }  // namespace
 
-std::string format_report_text(const VerificationReport& report, bool strict) {
-  std::string_view result =
-      report.incomplete ? "passed, but the recording is INCOMPLETE" : "passed";
-  if (!report.has_passed()) {
-    result = "FAILED";
-  } else if (!report.has_passed(strict)) {
-    result = report.ticks.defects_outside_stalls.any > 0
-                 ? "FAILED: defective ticks outside host stalls"
-                 : "FAILED: the recording is INCOMPLETE";
+std::string describe_blackout(const Blackout& blackout) {
+  std::vector<std::string> causes;
+  for (const auto& [duration, cause] : {std::pair{blackout.sink_down_duration, "without a sink"},
+                                        {blackout.muted_duration, "muted after a restart"},
+                                        {blackout.blank_duration, "blank or late"}}) {
+    if (duration > 0ns) causes.push_back(fmt::format("{:.2f} s {}", duration / 1.0s, cause));
   }
+  return fmt::format("{:.2f} s ({})", blackout.get_duration() / 1.0s, fmt::join(causes, ", "));
+}
+
+std::string format_result(const VerificationReport& report, bool strict) {
+  constexpr std::array kResultLabels{"passed", "INTERRUPTED", "FAILED"};
+  const ShowResult result = report.get_result(strict);
+  std::string text = kResultLabels.at(static_cast<std::size_t>(result));
+  if (result == ShowResult::kPassed)
+    return report.incomplete ? text + ", but the recording is INCOMPLETE" : text;
+  std::vector<std::string> causes{report.describe_interruptions()};
+  if (strict && report.ticks.defects_outside_stalls.any > 0)
+    causes.emplace_back("defective ticks outside host stalls");
+  if (report.incomplete) causes.emplace_back("the recording is INCOMPLETE");
+  std::erase(causes, "");
+  return causes.empty() ? text : fmt::format("{}: {}", text, fmt::join(causes, "; "));
+}
+
+std::string format_report_text(const VerificationReport& report, bool strict) {
   return format_promises(report) + "\n" + format_figures(report) +
          format_miss_lines(report.misses) +
-         format_row("Verification", "{}{}", result, format_miss_suffix(report.misses));
+         format_row("Verification", "{}", format_result(report, strict));
 }
 
 std::string format_report_json(const VerificationReport& report, const Rig& rig, bool strict) {
@@ -207,11 +240,13 @@ std::string format_report_json(const VerificationReport& report, const Rig& rig,
   }
   return json::serialize(json::object{
       {"passed", report.has_passed(strict)},
+      {"result", kShowResultNames.at(static_cast<std::size_t>(report.get_result(strict)))},
       {"incomplete", report.incomplete},
       {"promises", promises},
       {"violations", violations},
       {"ticks", encode_tick_figures(report.ticks, rig)},
       {"cues", encode_cue_figures(report.cues)},
+      {"blackouts", encode_blackouts(report.blackouts)},
       {"misses", encode_misses(report.misses)},
       {"history", json::object{{"attempt_count", report.history.attempt_count},
                                {"retried_request_count", report.history.retried_request_count},

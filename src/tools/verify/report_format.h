@@ -7,6 +7,12 @@
 
 namespace cuelock {
 
+/// Its duration, in total and by cause.
+[[nodiscard]] std::string describe_blackout(const Blackout& blackout);
+
+/// For example "passed" or "INTERRUPTED: black for 18.4 s".
+[[nodiscard]] std::string format_result(const VerificationReport& report, bool strict = false);
+
 /// One line per promise, examples of each violation, the figures, and the result.
 [[nodiscard]] std::string format_report_text(const VerificationReport& report, bool strict = false);
 

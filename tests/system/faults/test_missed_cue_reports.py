@@ -87,7 +87,11 @@ def test_each_missed_cue_is_reported_with_its_cause(start_controlled_cluster):
     cluster.wait_for_redundancy()
     cluster.finish_show()
 
-    misses = json.loads(run_cuelock("verify", cluster.directory, "--json").stdout)["misses"]
+    verification = json.loads(run_cuelock("verify", cluster.directory, "--json").stdout)
+    assert verification["result"] == "interrupted"
+    assert verification["promises"]["P1"]["status"] == "missed"
+    assert verification["blackouts"][-1]["duration_ms"] >= FOLLOW_FRAMES / 60 * 1000
+    misses = verification["misses"]
     assert summarize_cues(misses["missed_cues"]) == [
         ("no-players", blank_frame, ["surface-1"], "surface_blank"),
         ("no-sink", sink_frame, cluster.surfaces, "sink_down"),
@@ -101,6 +105,8 @@ def test_each_missed_cue_is_reported_with_its_cause(start_controlled_cluster):
     for command in ("verify", "report"):
         text = run_cuelock(command, cluster.directory).stdout
         assert (text.count("\nMissed cue "), text.count("\nUnverified cue ")) == (3, 1)
+        assert "INTERRUPTED: black for" in text and "passed" not in text
+        run_cuelock(command, cluster.directory, "--strict", expected_status=1)
         assert 'cue 2 of list "main" (request "chain", acknowledged) on surface-0' in text
     (result,) = json.loads(run_cuelock("report", cluster.directory, "--json").stdout)
     assert result["misses"] == misses

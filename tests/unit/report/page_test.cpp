@@ -80,6 +80,13 @@ TEST_F(ReportPage, DarkIntervalQualifiesTheVerdictAndTheTakeoverFigure) {
                     HasSubstr("at most 238 blank ticks"), Not(HasSubstr("Verification passed"))));
 }
 
+TEST_F(ReportPage, BlackoutDoesNotPass) {
+  verification.blackouts = {{ShowFrame(120), 6400ms, 12s}};
+  EXPECT_THAT(render_html(),
+              AllOf(HasSubstr("Interrupted: black for 18.4 s"),
+                    HasSubstr("6.40 s without a sink, 12.00 s muted"), Not(HasSubstr("assed"))));
+}
+
 TEST_F(ReportPage, ListsBlankIntervals) {
   verification.ticks.blank_interval_count = 1;
   verification.ticks.blank_intervals = {{SurfaceId(0), ShowFrame(120), 11}};
@@ -98,7 +105,7 @@ TEST_F(ReportPage, OnlyAKnownMissQualifiesTheVerdict) {
                     HasSubstr("&lt;x-id&gt;<td class=\"text\">wall"), Not(HasSubstr("<x-"))));
   verification.misses.missed = {20'000, std::vector(kMaxListedCuesPerCause, cue)};
   EXPECT_THAT(render_html(),
-              AllOf(HasSubstr("Passed, but 20000 cues missed"), HasSubstr("Missed cues (20,000)"),
+              AllOf(HasSubstr("Interrupted: 20000 cues missed"), HasSubstr("Missed cues (20,000)"),
                     HasSubstr("the first 3,000.")));
 }
 

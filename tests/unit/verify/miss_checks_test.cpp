@@ -60,7 +60,8 @@ TEST_F(MissChecks, ReportsACueThatOneSurfaceMissed) {
   EXPECT_THAT(text, HasSubstr("the recording shows 1 on the assigned frame; 1 cue MISSED\n"));
   EXPECT_THAT(text, EndsWith("Missed cue       frame 105: cue (request \"play\", acknowledged) on "
                              "surface-1: no player delivered the frame\n"
-                             "Verification     passed; 1 cue MISSED\n"));
+                             "Verification     INTERRUPTED: 1 dark interval; 1 cue missed\n"));
+  EXPECT_THAT(text, testing::StartsWith("P1  MISSED"));
   EXPECT_EQ(parse_json(format_report_json(report, rig)).value().at("misses"), parse_json(R"({
       "missed_count": 1, "unverified_count": 0, "unverified_cues": [],
       "missed_cues": [{"request_id": "play", "log_index": 3, "command": "cue", "frame": 105,

@@ -102,7 +102,10 @@ TEST_F(RecordedShow, VerifiesTwoSinkRunsWithTheDefaultFiles) {
   int observed_count = 0;
   const auto report =
       verify_recording(config, {.observe_tick = [&](const ClosedTick&) { ++observed_count; }});
-  EXPECT_TRUE(report.value().has_passed(true));
+  EXPECT_TRUE(report.value().has_passed());
+  EXPECT_FALSE(report->lacks_ticks);
+  EXPECT_EQ(report->blackouts.size(), 1);
+  EXPECT_EQ(report->ticks.defects_outside_stalls.any, 0);
   EXPECT_EQ(report->ticks.sink_run_count, 2);
   EXPECT_EQ(report->ticks.defects.blank, 1);
   EXPECT_EQ(report->history.attempt_count, 7);
@@ -426,11 +429,11 @@ TEST_F(InterruptedPerformance, PassesIfOnlyTheNextStartFollows) {
   EXPECT_TRUE(passes_strictly());
 }
 
-TEST_F(InterruptedPerformance, PassesIfTheRigRestartsBeforeTheNextStart) {
+TEST_F(InterruptedPerformance, FailsIfItContinuesAfterARestartOfTheRigAndTheNextStarts) {
   show.ticks.at(133).muted = true;
-  show.append_released_cue("line-check", 200, 135);
+  show.append_released_cue("later", 200, 135);
   show.append_transport("next", {.verb = TransportVerb::kStartPerformance}, 138);
-  EXPECT_TRUE(passes_strictly());
+  EXPECT_FALSE(passes_strictly());
 }
 
 TEST_F(RecordedShow, ExportsFailInADirectoryWithoutLogs) {

@@ -163,7 +163,8 @@ TEST_F(TickChecks, DoesNotClaimACueInAGapOrOnABlankTick) {
   for (const int surface : {0, 1}) remove_records(112, 112, surface);
   expect_violations({});
   EXPECT_EQ(report.cues.unobserved_count, 2);
-  EXPECT_EQ(report.evaluate_promises()[0].status, PromiseStatus::kNoEvidence);
+  EXPECT_EQ(report.cues.observed_count, 0);
+  EXPECT_EQ(report.evaluate_promises()[0].status, PromiseStatus::kMissed);
 }
 
 TEST_F(TickChecks, WarnsOfTheFrameLogsOfAReplacedSink) {

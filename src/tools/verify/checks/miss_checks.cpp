@@ -117,6 +117,11 @@ std::set<LogIndex> report_missed_cues(const VerifierInput& evidence,
     const ShowFrame frame = execution->frame;
     MissingSurfaces missing = presentation.find_missing_surfaces(frame);
     if (missing.surfaces.empty() || !report.is_selected(frame)) continue;
+    // The operator prepares the stage under that mute, with commands such as stop and go to.
+    const bool is_cue = execution->due_step || execution->logged->has_command<Cue>();
+    if (missing.cause == MissCause::kMutedByRestart &&
+        (!is_cue || report.find_performance(frame) == nullptr))
+      continue;
 
     SurfaceSet affected = find_affected_surfaces(*execution);
     if (has_immediate_step(*execution)) {
@@ -133,6 +138,7 @@ std::set<LogIndex> report_missed_cues(const VerifierInput& evidence,
     const bool is_known = missing.cause < MissCause::kSinkRestarted;
     MissedCueList& list = is_known ? misses.missed : misses.unverified;
     ++list.total_count;
+    if (execution->logged->acknowledged) ++list.acknowledged_count;
     if (++counts_by_cause[missing.cause] <= kMaxListedCuesPerCause)
       list.cues.push_back(make_missed_cue(*execution, missing));
     if (is_known && frame == execution->logged->stamped.assigned_frame)

@@ -6,8 +6,13 @@ void PresentationIndex::add_tick(const ClosedTick& tick, std::int64_t dropped_co
                                  const SurfaceSet& presented) {
   if (tick.tick <= last_tick_) return;
   add_gap(tick, dropped_count);
-  const MissingSurfaces blank{all_surfaces_ - presented, MissCause::kSurfaceBlank};
-  if (intervals_.empty() || intervals_.begin()->second != blank) intervals_[tick.tick] = blank;
+  // A mute from before the restart is the operator's.
+  is_muted_by_restart_ = tick.muted && (is_muted_by_restart_ || (sink_restarted_ && !was_muted_));
+  was_muted_ = tick.muted;
+  const auto missing = is_muted_by_restart_
+                           ? MissingSurfaces{all_surfaces_, MissCause::kMutedByRestart}
+                           : MissingSurfaces{all_surfaces_ - presented, MissCause::kSurfaceBlank};
+  if (intervals_.empty() || intervals_.begin()->second != missing) intervals_[tick.tick] = missing;
   release_ticks_.try_emplace(tick.release_index, tick.tick);
   last_tick_ = tick.tick;
   sink_restarted_ = false;

@@ -8,7 +8,7 @@
 
 namespace cuelock::verify {
 
-/// The surfaces that have no presented record of a frame. `cause` is meaningless without any.
+/// The surfaces that did not show a frame. `cause` is meaningless without any.
 struct MissingSurfaces {
   SurfaceSet surfaces;
   MissCause cause = MissCause::kSurfaceBlank;
@@ -26,6 +26,8 @@ class PresentationIndex {
   void add_tick(const ClosedTick& tick, std::int64_t dropped_count, const SurfaceSet& presented);
 
   [[nodiscard]] std::optional<ShowFrame> get_last_tick() const { return last_tick_; }
+  /// Whether the last tick had a mute that began with a restart of the sink.
+  [[nodiscard]] bool is_muted_by_restart() const { return is_muted_by_restart_; }
   [[nodiscard]] MissingSurfaces find_missing_surfaces(ShowFrame frame) const;
   /// The first recorded tick whose release includes `index`.
   [[nodiscard]] std::optional<ShowFrame> find_release_tick(LogIndex index) const;
@@ -39,6 +41,8 @@ class PresentationIndex {
   std::map<LogIndex, ShowFrame> release_ticks_;
   std::optional<ShowFrame> last_tick_;
   bool sink_restarted_ = false;
+  bool was_muted_ = false;
+  bool is_muted_by_restart_ = false;
 };
 
 }  // namespace cuelock::verify

@@ -3,9 +3,6 @@
 namespace cuelock::verify {
 namespace {
 
-/// A longer blank interval at the end of the recording is probably not a shutdown.
-constexpr Duration kMaxShutdownDuration = 2s;
-
 bool is_epoch_of_slot(Epoch epoch, std::size_t slot) {
   return (epoch.value % 2 == 1) == (slot == 0);
 }

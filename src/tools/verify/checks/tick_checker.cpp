@@ -15,6 +15,7 @@ TickChecker::TickChecker(const VerifierInput& evidence, LogInterpreter& interpre
       timeline_(evidence, interpreter),
       stalls_(evidence.stalls),
       presentation_(evidence.rig.get_all_surfaces()),
+      blackouts_(evidence.rig.frame_rate, interpreter, report),
       records_by_surface_(evidence.rig.surfaces.size()),
       all_defects_(evidence.rig.surfaces.size()),
       defects_outside_stalls_(evidence.rig.surfaces.size()) {
@@ -64,6 +65,8 @@ void TickChecker::check_tick(const ClosedTick& tick, std::int64_t dropped_count)
   defects.late =
       defects.late && tick.lateness - stalls_.measure_overlap({start, tick.presented_at}) > period;
   defects_outside_stalls_.add_tick(defects, presented, stalled || is_startup);
+  blackouts_.add_tick({tick.tick, presented.empty() || defects.late, stalled && !defects.late,
+                       presentation_.is_muted_by_restart()});
 }
 
 void TickChecker::track_rig_restart(const ClosedTick& tick) {
@@ -117,6 +120,7 @@ void TickChecker::finish_recording(LogIndex release_index) {
   sink_restarted_ = true;
   advance_release(release_index);
   interpreter_.apply_unreleased_entries();
+  blackouts_.finish_recording();
   const SurfaceSet dark_surfaces = finish_surfaces();
   report_.ticks.defects = all_defects_.get_counts(dark_surfaces);
   report_.ticks.defects_outside_stalls = defects_outside_stalls_.get_counts(dark_surfaces);
@@ -241,6 +245,10 @@ void TickChecker::check_order(const ClosedTick& closed, std::int64_t dropped_cou
   const bool restarted = std::exchange(sink_restarted_, false);
   const auto missing_count = tick - previous - 1;
   const auto min_outage = restarted ? measure_outage(closed, missing_count) : std::nullopt;
+  if (restarted && missing_count >= 0) {
+    blackouts_.add_outage(
+        previous + 1, min_outage.value_or(missing_count * evidence_.rig.frame_rate.get_period()));
+  }
   last_close_time_ = closed.presented_at;
   last_release_index_ = closed.release_index;
   if (restarted || missing_count != 0) {

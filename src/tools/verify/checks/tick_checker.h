@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "verify/checks/blackout_tracker.h"
 #include "verify/checks/presentation_index.h"
 #include "verify/checks/stall_index.h"
 #include "verify/checks/surface_checker.h"
@@ -52,6 +53,7 @@ class TickChecker {
   std::map<LogIndex, ShowFrame> late_kept_entries_;
   StallIndex stalls_;
   PresentationIndex presentation_;
+  BlackoutTracker blackouts_;
   std::vector<SurfaceChecker> surfaces_;
   std::vector<std::vector<const ClassifiedRecord*>> records_by_surface_;
   DefectCounter all_defects_;

@@ -58,52 +58,6 @@ void check_copy_end(ShowFrame copy_frame, ShowFrame end_tick, const Rig& rig,
       end_tick.value, copy_frame.value));
 }
 
-/// The ticks from `start_tick` to `end_tick`, exclusive, are missing between two runs of the sink.
-/// There are none if the show clock stood still.
-struct SinkOutage {
-  ShowFrame start_tick;
-  ShowFrame end_tick;
-  /// As after a restart of the whole rig.
-  bool ends_muted = false;
-};
-
-/// Whether the rig was off for so long that no show can have continued afterwards.
-bool is_overnight(const SinkOutage& outage, FrameRate frame_rate,
-                  const VerificationReport& report) {
-  constexpr Duration kMinOvernightDuration = 4h;
-  const auto& gaps = report.ticks.gaps;
-  const auto gap = std::ranges::find(gaps, outage.end_tick, &RecordingGap::next_tick);
-  return outage.end_tick - outage.start_tick >= frame_rate.count_frames(kMinOvernightDuration) ||
-         (gap != gaps.end() && gap->min_outage >= kMinOvernightDuration);
-}
-
-/// Reports an outage during a performance that a command started. One that nobody has ended also
-/// spans the planned restarts until the next start, so there the show must have continued.
-void check_outage(const SinkOutage& outage, FrameRate frame_rate, const Verifier& verifier,
-                  VerificationReport& report) {
-  const auto performance = std::ranges::find_if(
-      report.performances, [&](const auto& other) { return other.contains(outage.start_tick); });
-  const auto& selected = report.selected_performance;
-  if (performance == report.performances.end() || performance->number == 1 ||
-      (selected && performance->number != selected->number))
-    return;
-  bool is_during_show =
-      performance->end_index && std::ranges::count(report.performances, *performance->end_index,
-                                                   &RecordedPerformance::start_index) == 0;
-  const bool is_planned =
-      outage.ends_muted && (performance->end_index || is_overnight(outage, frame_rate, report));
-  if (!is_during_show && !is_planned) {
-    verifier.visit_requests([&](const verify::LoggedRequest& logged) {
-      is_during_show |= logged.is_timed() && performance->contains(logged.position.index) &&
-                        logged.stamped.received_frame >= outage.end_tick;
-    });
-  }
-  if (!is_during_show) return;
-  report.incomplete = report.lacks_ticks = true;
-  report.warnings.push_back(fmt::format("the sink was down before tick {} of performance {}",
-                                        outage.end_tick.value, performance->number));
-}
-
 }  // namespace
 
 Result<ClientHistory> read_recorded_history(const ClusterConfig& config,
@@ -131,7 +85,6 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   DamageList frame_damage;
   DamageList new_damage;
   ShowFrame first_unread_tick;
-  std::vector<SinkOutage> outages;
   // Damage can hide only the ticks between its readable neighbours.
   const auto classify_damage = [&](std::optional<ShowFrame> next_tick) {
     const bool is_outside =
@@ -142,9 +95,6 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   };
   const auto handle_tick = [&](const RecordedTick& recorded, bool first_of_sink_run) {
     classify_damage(recorded.tick.tick);
-    if (first_of_sink_run && first_unread_tick != ShowFrame() &&
-        first_unread_tick <= recorded.tick.tick)
-      outages.push_back({first_unread_tick, recorded.tick.tick, recorded.tick.muted});
     first_unread_tick = recorded.tick.tick + 1;
     if (first_of_sink_run) verifier.begin_sink_run();
     verifier.check_tick(recorded.tick, recorded.dropped_count);
@@ -163,8 +113,6 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   }
 
   VerificationReport report = verifier.finish_report();
-  for (const SinkOutage& outage : outages)
-    check_outage(outage, config.rig.frame_rate, verifier, report);
   if (*copy_frame) check_copy_end(**copy_frame, first_unread_tick, config.rig, report);
   if (options.observe_request) verifier.visit_requests(options.observe_request);
   for (const auto& message : frame_damage) {
