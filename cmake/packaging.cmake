@@ -1,4 +1,5 @@
 install(TARGETS cuelock RUNTIME DESTINATION bin)
+install(PROGRAMS packaging/cuelock-trial DESTINATION bin)
 install(DIRECTORY docs/ DESTINATION share/doc/cuelock)
 install(FILES LICENSE DESTINATION share/doc/cuelock)
 install(DIRECTORY examples DESTINATION share/doc/cuelock)

@@ -9,6 +9,7 @@
 #include "maintenance/local_endpoint.h"
 #include "maintenance/log_transfer.h"
 #include "system/address.h"
+#include "system/clock.h"
 
 namespace cuelock {
 namespace {
@@ -118,6 +119,26 @@ Result<HostInspection> MaintenanceClient::inspect_host() const {
 
 Result<TlsInspection> MaintenanceClient::inspect_tls() const {
   return request_message<TlsInspection>(MaintenanceVerb::kInspectTls);
+}
+
+Result<ClockReading> MaintenanceClient::read_clock() const {
+  const auto exchange_readings = [](SecureStream& stream) -> Result<ClockReading> {
+    std::vector<ClockReading> readings;
+    while (readings.size() < kClockReadingCount) {
+      const LocalTime sent_at = read_slewed_clock();
+      stream.send_message({});
+      const std::string reply = stream.receive_message(kMaxMaintenanceReplyBytes);
+      const LocalTime replied_at = read_slewed_clock();
+      const auto time_ns = decode_maintenance_message<std::int64_t>(reply);
+      if (!time_ns) return tl::unexpected(time_ns.error());
+      readings.push_back({sent_at, LocalTime(*time_ns * 1ns), replied_at});
+    }
+    return std::ranges::min(readings, {}, [](const ClockReading& reading) {
+      return reading.replied_at - reading.sent_at;
+    });
+  };
+  return send_request<ClockReading>({MaintenanceVerb::kReadClock, endpoint_.name},
+                                    exchange_readings);
 }
 
 Result<EndpointState> MaintenanceClient::propose_assignment(

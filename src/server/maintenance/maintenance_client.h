@@ -10,6 +10,13 @@ namespace cuelock {
 
 inline constexpr Duration kMaintenanceConnectTimeout = 2s;
 
+/// Another host's CLOCK_MONOTONIC read `time` between two readings of this host's.
+struct ClockReading {
+  LocalTime sent_at;
+  LocalTime time;
+  LocalTime replied_at;
+};
+
 /// A blocking client of one endpoint. Each call uses a new connection.
 class MaintenanceClient {
  public:
@@ -22,6 +29,8 @@ class MaintenanceClient {
   [[nodiscard]] Result<EndpointState> get_state() const;
   [[nodiscard]] Result<HostInspection> inspect_host() const;
   [[nodiscard]] Result<TlsInspection> inspect_tls() const;
+  /// Of several readings, the one with the shortest round trip.
+  [[nodiscard]] Result<ClockReading> read_clock() const;
   /// These return the state from before the request.
   [[nodiscard]] Result<EndpointState> propose_assignment(const HostAssignment& assignment) const;
   [[nodiscard]] Result<EndpointState> restart_process() const;

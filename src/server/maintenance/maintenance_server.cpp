@@ -2,8 +2,20 @@
 
 #include "maintenance/host_inspection.h"
 #include "maintenance/log_transfer.h"
+#include "system/clock.h"
 
 namespace cuelock {
+namespace {
+
+void send_clock_readings(SecureStream& stream) {
+  for (int count = 0; count < kClockReadingCount; ++count) {
+    std::ignore = stream.receive_message(0);
+    stream.send_message(
+        encode_maintenance_message<std::int64_t>(read_slewed_clock().time_since_epoch() / 1ns));
+  }
+}
+
+}  // namespace
 
 MaintenanceServer::MaintenanceServer(const LocalEndpoint& endpoint, Incarnation incarnation,
                                      std::function<void()> on_input)
@@ -40,6 +52,8 @@ void MaintenanceServer::serve_connection(Connection connection, const StopSignal
     send_node_logs(stream, stop);
   } else if (request->verb == MaintenanceVerb::kLockRestarts) {
     hold_restart_lock(stream);
+  } else if (request->verb == MaintenanceVerb::kReadClock) {
+    send_clock_readings(stream);
   } else {
     std::vector<std::string> spare_names;
     for (const NodeConfig& spare : endpoint_.config.spares) spare_names.push_back(spare.name);

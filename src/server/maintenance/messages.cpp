@@ -12,7 +12,7 @@ namespace cuelock {
 
 // NOLINTBEGIN(readability-identifier-naming): the macros declare Boost's names.
 BOOST_DESCRIBE_ENUM(MaintenanceVerb, kGetState, kInspect, kAssign, kRestart, kCollect, kInspectTls,
-                    kLockRestarts)
+                    kLockRestarts, kReadClock)
 BOOST_DESCRIBE_STRUCT(NodeId, (), (value))
 BOOST_DESCRIBE_STRUCT(Incarnation, (), (value))
 BOOST_DESCRIBE_STRUCT(HostAssignment, (), (node, generation, spare))
@@ -56,12 +56,14 @@ Result<HostInspection> decode_inspection(std::string_view text) {
 }
 
 template std::string encode_maintenance_message(const bool&);
+template std::string encode_maintenance_message(const std::int64_t&);
 template std::string encode_maintenance_message(const MaintenanceRequest&);
 template std::string encode_maintenance_message(const EndpointState&);
 template std::string encode_maintenance_message(const HostInspection&);
 template std::string encode_maintenance_message(const TlsInspection&);
 template std::string encode_maintenance_message(const HostAssignment&);
 template Result<bool> decode_maintenance_message(std::string_view);
+template Result<std::int64_t> decode_maintenance_message(std::string_view);
 template Result<MaintenanceRequest> decode_maintenance_message(std::string_view);
 template Result<EndpointState> decode_maintenance_message(std::string_view);
 template Result<HostInspection> decode_maintenance_message(std::string_view);

@@ -27,7 +27,12 @@ enum class MaintenanceVerb : std::uint8_t {
   /// The reply is a boolean: whether this connection has got the endpoint's restart lock. It keeps
   /// the lock until it closes, or sends no empty message for kRestartLockTimeout.
   kLockRestarts,
+  /// The endpoint answers each of kClockReadingCount empty messages with its CLOCK_MONOTONIC, an
+  /// integer of nanoseconds.
+  kReadClock,
 };
+
+inline constexpr int kClockReadingCount = 32;
 
 /// Exceeds the longest restart of one process.
 inline constexpr Duration kRestartLockTimeout = 2min;

@@ -79,18 +79,29 @@ void print_outcomes_json(const std::vector<ScenarioOutcome>& outcomes, std::uint
   fmt::print("{{\"seed\":{},\"scenarios\":{{{}}}}}\n", seed, fmt::join(scenarios, ","));
 }
 
-Result<ExitStatus> run_bench(const BenchArguments& arguments) {
+Result<ExitStatus> run_bench(BenchArguments arguments) {
   const auto cue_count =
       arguments.benchmark.burst_count.value_or(0) * arguments.benchmark.burst_size;
   if (cue_count > kMaxCueCount) {
     return make_error("--bursts times --burst-size is {}; the limit is {}", cue_count,
                       kMaxCueCount);
   }
+  std::optional<ClusterConfig> rig_config;
+  if (arguments.benchmark.uses_running_rig()) {
+    auto config = load_rig_config(arguments.benchmark.rig_directory);
+    if (!config) return tl::unexpected(config.error());
+    arguments.benchmark.cluster.voter_count = config->rig.voter_count;
+    arguments.benchmark.cluster.surface_count = config->rig.surfaces.size();
+    rig_config = *std::move(config);
+  }
   const auto scenarios = select_scenarios(arguments.scenario_names, arguments.benchmark);
   if (!scenarios) return tl::unexpected(scenarios.error());
   for (const auto& scenario : *scenarios) {
     const auto result = validate_scenario(scenario, apply_scenario(scenario, arguments.benchmark));
     if (!result) return tl::unexpected(result.error());
+  }
+  if (const auto result = rig_config ? check_rig_is_idle(*rig_config) : Result<>(); !result) {
+    return report_failure("no cue was sent: " + result.error().message);
   }
   if (std::ranges::any_of(*scenarios, &Scenario::cuts_network)) enter_private_network();
   const TerminationSignal termination;
@@ -116,11 +127,11 @@ Result<ExitStatus> run_bench(const BenchArguments& arguments) {
 std::string describe_scenarios() {
   std::string text = "Scenarios:\n";
   for (const auto& scenario : list_scenarios()) {
-    text += fmt::format("{} {:<21}{}\n", scenario.is_default ? ' ' : '*', scenario.name,
-                        scenario.description);
+    text += fmt::format("{}{} {:<21}{}\n", scenario.is_default ? ' ' : '*',
+                        scenario.only_sends_cues ? '+' : ' ', scenario.name, scenario.description);
   }
   return text +
-         "\n* Runs only when named.\n"
+         "\n* Runs only when named.\n+ Also runs with --cluster.\n"
          "Progress goes to standard error and the figures to standard output.";
 }
 
@@ -176,6 +187,18 @@ void add_bench_command(CLI::App& program) {
                   "Cues per second in stream, slow_surface, sustained_rate and console_flood")
       ->check(CLI::Range(std::int64_t{1}, kMaxCueRate));
   add_benchmark_options(command, benchmark);
+  // CUELOCK_CLUSTER must not turn a local benchmark into load on a rig.
+  CLI::Option* rig_option =
+      command
+          .add_option("--cluster", benchmark.rig_directory,
+                      "Play random clips on this running, idle rig, and verify its recording")
+          ->type_name("DIR")
+          ->check(CLI::ExistingDirectory.description(""));
+  for (const char* name :
+       {"--surfaces", "--voters", "--frame-rate", "--lead-frames", "--decode-us",
+        "--render-window-us", "--clock-offsets", "--media-bytes", "--media-in"}) {
+    rig_option->excludes(name);
+  }
   add_json_flag(command, arguments->json);
   command.footer(describe_scenarios());
 }

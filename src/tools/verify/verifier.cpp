@@ -31,6 +31,12 @@ Result<RecordedPerformance> Verifier::select_performance(std::int64_t number) {
   return report_.selected_performance.emplace(performances[number - 1]);
 }
 
+const RecordedPerformance& Verifier::select_range(RecordedPerformance range) {
+  range.number = report_.performances.back().number;
+  range.name = report_.performances.back().name;
+  return report_.selected_performance.emplace(std::move(range));
+}
+
 void Verifier::begin_sink_run(SinkMarker marker) {
   if (marker == SinkMarker::kPossiblyLost) interpreter_.permit_revocation();
   tick_checker_.begin_sink_run();

@@ -24,6 +24,8 @@ class Verifier {
 
   /// Limits the report to one performance. Call it before the first tick.
   [[nodiscard]] Result<RecordedPerformance> select_performance(std::int64_t number);
+  /// The same for the part of the last performance between the starts and ends of `range`.
+  const RecordedPerformance& select_range(RecordedPerformance range);
   /// Call it for every start of the sink, even one that closed no tick.
   void begin_sink_run(SinkMarker marker = SinkMarker::kPossiblyLost);
   /// The recorder dropped the `dropped_count` ticks before `tick`.

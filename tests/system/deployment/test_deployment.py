@@ -196,5 +196,6 @@ def test_installed_package_runs_the_demo_as_an_ordinary_user(package_path, clust
     with closing(Machine(cluster_directory, OPERATOR_ADDRESS)) as machine:
         machine.run_script(f"apt-get install -y {package_path}")
         assert "cuelock rig generate" in machine.run_script("zcat /usr/share/man/man1/cuelock.1.gz")
+        assert "cuelock-trial generate" in machine.run_script("cuelock-trial --help")
         machine.run_script("cd /tmp; runuser -u nobody -- cuelock demo --surfaces 2 --duration 1")
         machine.run_script("apt-get purge -y cuelock; test -d /var/lib/cuelock")

@@ -28,14 +28,19 @@ Benchmark::Benchmark(ClusterConfig config, BenchmarkOptions options,
     : options_(std::move(options)),
       progress_(progress),
       clock_offsets_(draw_clock_offsets(config.rig, options_)),
-      cluster_(std::move(config), {.clock_offsets = clock_offsets_}, termination, progress,
-               [this] { return load_generator_.count_acknowledgements(); }),
-      workload_(get_rig(), options_.seed),
+      cluster_(std::move(config), {.clock_offsets = clock_offsets_}, options_.uses_running_rig(),
+               termination, progress, [this] { return load_generator_.count_acknowledgements(); }),
+      workload_(get_rig(), options_.seed,
+                options_.uses_running_rig() ? generate_request_prefix() : ""),
       load_generator_(get_config(), options_.console_count) {}
 
 void Benchmark::start_show() {
-  cluster_.start_all_nodes();
-  cluster_.wait_until_healthy();
+  if (!options_.uses_running_rig()) cluster_.start_all_nodes();
+  first_status_ = cluster_.wait_until_healthy();
+  if (options_.uses_running_rig()) {
+    clock_sampler_.emplace(get_config());
+    stage_guard_.emplace(get_config());
+  }
   reconnect_consoles();
   start_load(kWarmUpLoad);
   for (const auto& attempt : wait_for_replies()) exclude_from_statistics(attempt.request);
@@ -55,22 +60,19 @@ BenchmarkResult Benchmark::finish_show(const TickObserver& tick_observer,
     cluster_.sleep_for(SupervisedCluster::kPollInterval);
     status = cluster_.wait_until_healthy();
   }
-  const auto player_peak_rss_kb = read_player_peak_rss_kb(cluster_);
-  progress_.print_event("Stopping the cluster and verifying every recorded frame");
-  cluster_.stop_all_nodes();
-
-  for (const auto& [start, end] : stall_probe_.list_stalls()) stalls_.emplace_back(start, end);
-  write_evidence_files();
-  const auto sink_offset = clock_offsets_.at(get_rig().get_first_sink().value);
+  const auto recording = options_.uses_running_rig() ? leave_running_rig(status) : stop_cluster();
+  write_evidence_files(recording);
   const auto observe_tick = [&](const ClosedTick& tick) {
     auto& summary = ticks_[tick.tick] = summarize_tick(tick, get_rig(), excluded_surface_);
-    summary.nominal_start -= sink_offset;
-    evidence_.observe_tick(tick.presented_at - sink_offset, tick.records);
+    summary.nominal_start = recording.sink_clock.to_local_time(summary.nominal_start);
+    evidence_.observe_tick(recording.sink_clock.to_local_time(tick.presented_at), tick.records);
     if (tick_observer) tick_observer(tick);
   };
-  const auto report = unwrap_result(verify_recording(
-      get_config(), {.observe_tick = observe_tick, .observe_request = request_observer}));
-  const auto log = read_latest_log(get_config());
+  const auto report =
+      unwrap_result(verify_recording(recording.config, {.observe_tick = observe_tick,
+                                                        .observe_request = request_observer,
+                                                        .range = recording.range}));
+  const auto log = read_latest_log(recording.config);
   const auto term_starts = list_term_starts(log, initial_status_.release_index);
   return {
       .report = report,
@@ -85,10 +87,10 @@ BenchmarkResult Benchmark::finish_show(const TickObserver& tick_observer,
                   get_rig().frame_rate.get_period(),
       .stall_duration = verify::StallIndex(stalls_).measure_overlap({kDistantPast, kDistantFuture}),
       .real_time_priority = stall_probe_.has_real_time_priority(),
-      .player_peak_rss_kb = player_peak_rss_kb,
-      .player_cpu_share = read_player_cpu_share(cluster_),
-      .leader_cpu_share = cluster_.get_leader_cpu_share(),
-      .sink_cpu_share = cluster_.get_sink_cpu_share()};
+      .usage = recording.usage,
+      .clock = options_.uses_running_rig()
+                   ? std::optional(compute_clock_accuracy(recording.sink_clock.get_error_bound()))
+                   : std::nullopt};
 }
 
 CueStatistics Benchmark::compute_statistics(const AttemptPredicate& predicate) const {
@@ -166,23 +168,67 @@ SurfaceId Benchmark::draw_fault_surface() {
   return SurfaceId((surface.value + 1) % get_rig().surfaces.size());
 }
 
-void Benchmark::shift_evidence_times(Duration offset) {
-  const auto shift_times = [=](auto&... times) { ((times += offset), ...); };
-  for (auto& attempt : history_.attempts) {
-    shift_times(attempt.intended_at, attempt.sent_at, attempt.replied_at);
-  }
-  for (auto& [voters, interval] : history_.cut_offs) shift_times(interval.start, interval.end);
-  for (auto& stall : stalls_) shift_times(stall.start, stall.end);
+Benchmark::Recording Benchmark::stop_cluster() {
+  const auto player_peak_rss_kb = read_player_peak_rss_kb(cluster_);
+  progress_.print_event("Stopping the cluster and verifying every recorded frame");
+  cluster_.stop_all_nodes();
+  for (const auto& [start, end] : stall_probe_.list_stalls()) stalls_.emplace_back(start, end);
+  return {
+      .config = get_config(),
+      .sink_clock = ClockOffset({{.offset = clock_offsets_.at(get_rig().get_first_sink().value)}}),
+      .usage = ProcessUsage{.player_peak_rss_kb = player_peak_rss_kb,
+                            .player_cpu_share = read_player_cpu_share(cluster_),
+                            .leader_cpu_share = cluster_.get_leader_cpu_share(),
+                            .sink_cpu_share = cluster_.get_sink_cpu_share()}};
+}
+
+/// This machine's stalls are not those of the rig, so they exempt no tick.
+Benchmark::Recording Benchmark::leave_running_rig(const ClusterStatus& final_status) {
+  auto sink_clock = clock_sampler_.value().finish_sampling();
+  progress_.print_event(stage_guard_.value().clear_stage());
+  progress_.print_event("Collecting the logs and verifying every frame of this run");
+  return {.config = unwrap_result(collect_recording(get_config(), options_.keep_directory)),
+          .sink_clock = std::move(sink_clock),
+          .range = RecordedPerformance{.start_frame = first_status_.show_frame.value(),
+                                       .start_index = first_status_.release_index + 1,
+                                       .end_frame = final_status.show_frame,
+                                       .end_index = final_status.release_index + 1}};
 }
 
 /// The files hold readings of the sink's clock. A history can be too large to convert in a copy.
-void Benchmark::write_evidence_files() {
-  const auto sink_offset = clock_offsets_.at(get_rig().get_first_sink().value);
-  const auto& directory = get_config().directory;
-  shift_evidence_times(sink_offset);
-  write_history_file(directory / kHistoryFileName, history_, get_rig());
-  write_stalls_file(directory / kStallsFileName, stalls_);
-  shift_evidence_times(-sink_offset);
+void Benchmark::write_evidence_files(const Recording& recording) {
+  std::vector<Duration> offsets;
+  offsets.reserve(history_.attempts.size());
+  for (const auto& attempt : history_.attempts)
+    offsets.push_back(recording.sink_clock.get_offset(attempt.intended_at));
+  // Only a cluster on this machine has cut-offs and stalls, and its offset is constant.
+  const Duration constant_offset = recording.sink_clock.get_offset({});
+  const auto shift_evidence = [&](int sign) {
+    const auto shift_times = [=](Duration offset, auto&... times) {
+      ((times += sign * offset), ...);
+    };
+    for (auto offset = offsets.begin(); auto& attempt : history_.attempts)
+      shift_times(*offset++, attempt.intended_at, attempt.sent_at, attempt.replied_at);
+    for (auto& [voters, interval] : history_.cut_offs)
+      shift_times(constant_offset, interval.start, interval.end);
+    for (auto& stall : stalls_) shift_times(constant_offset, stall.start, stall.end);
+  };
+  shift_evidence(1);
+  write_history_file(recording.config.directory / kHistoryFileName, history_, get_rig());
+  write_stalls_file(recording.config.directory / kStallsFileName, stalls_);
+  shift_evidence(-1);
+}
+
+ClockAccuracy Benchmark::compute_clock_accuracy(Duration error_bound) const {
+  const auto compute_on_time_percent = [&](Duration error) {
+    TickSummaries ticks = ticks_;
+    for (auto& [frame, tick] : ticks) tick.nominal_start += error;
+    return compute_cue_statistics(history_.attempts, excluded_ids_, ticks, get_rig())
+        .get_on_time_percent();
+  };
+  return {.error_bound = error_bound,
+          .min_on_time_percent = compute_on_time_percent(error_bound),
+          .max_on_time_percent = compute_on_time_percent(-error_bound)};
 }
 
 }  // namespace cuelock

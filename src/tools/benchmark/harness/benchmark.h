@@ -4,6 +4,8 @@
 #include <unordered_set>
 
 #include "benchmark/harness/benchmark_options.h"
+#include "benchmark/harness/running_rig.h"
+#include "benchmark/harness/sink_clock_sampler.h"
 #include "benchmark/harness/supervised_cluster.h"
 #include "benchmark/load/load_generator.h"
 #include "benchmark/results/benchmark_result.h"
@@ -27,7 +29,8 @@ class Benchmark {
 
   /// Starts the nodes, opens the consoles' connections and sends unmeasured warm-up cues.
   void start_show();
-  /// Waits for every reply, stops the nodes, writes the history and verifies the recording.
+  /// Waits for every reply, stops the nodes, writes the history and verifies the recording. On a
+  /// running rig it empties the stage and collects the logs instead, and verifies only this run.
   [[nodiscard]] BenchmarkResult finish_show(const TickObserver& tick_observer = {},
                                             const RequestObserver& request_observer = {});
   /// The ticks that `finish_show` has read, including the one that it is passing to its observer.
@@ -88,18 +91,31 @@ class Benchmark {
   [[nodiscard]] ProgressDisplay& get_progress() { return progress_; }
 
  private:
-  void shift_evidence_times(Duration offset);
-  void write_evidence_files();
+  struct Recording {
+    ClusterConfig config;
+    ClockOffset sink_clock;
+    /// Unset if the whole recording belongs to this run.
+    std::optional<RecordedPerformance> range;
+    std::optional<ProcessUsage> usage;
+  };
+
+  [[nodiscard]] Recording stop_cluster();
+  [[nodiscard]] Recording leave_running_rig(const ClusterStatus& final_status);
+  void write_evidence_files(const Recording& recording);
+  [[nodiscard]] ClockAccuracy compute_clock_accuracy(Duration error_bound) const;
 
   const BenchmarkOptions options_;
   ProgressDisplay& progress_;
   const std::vector<Duration> clock_offsets_;  ///< Indexed by NodeId.
   SupervisedCluster cluster_;
+  /// These two are for a running rig. The consoles stop before the guard acts.
+  std::optional<SinkClockSampler> clock_sampler_;
+  std::optional<StageGuard> stage_guard_;
   Workload workload_;
   LoadGenerator load_generator_;
   StallProbe stall_probe_;
 
-  ClientHistory history_{.complete = true};
+  ClientHistory history_{.complete = !options_.uses_running_rig()};
   std::unordered_set<std::string> excluded_ids_;
   std::optional<SurfaceId> excluded_surface_;
   FaultEvidence evidence_;
@@ -108,7 +124,8 @@ class Benchmark {
   /// Both are set by `finish_show`.
   TickSummaries ticks_;
   std::vector<TimeInterval> stalls_;
-  /// At the end of the warm-up.
+  /// At the start and the end of the warm-up.
+  ClusterStatus first_status_;
   ClusterStatus initial_status_;
 };
 

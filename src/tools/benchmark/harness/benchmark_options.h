@@ -22,6 +22,8 @@ struct RecoverySetup {
 
 struct BenchmarkOptions {
   InitOptions cluster;
+  /// If set, the directory of a rig that is already running, which replaces `cluster`.
+  std::filesystem::path rig_directory;
   std::size_t console_count = 6;
   /// Overrides each scenario's number of bursts or trials.
   std::optional<std::size_t> burst_count;
@@ -39,11 +41,13 @@ struct BenchmarkOptions {
   bool clock_offsets = false;
   /// Defective ticks outside host stalls fail the run.
   bool strict = false;
-  /// The cluster directory. If empty, it is a temporary directory that is kept only on failure.
+  /// The cluster directory, or the copy of a running rig's logs. If empty, it is a temporary
+  /// directory that is kept only on failure.
   std::filesystem::path keep_directory;
   /// If set, the media is in a new directory below this one, which is kept with the cluster.
   std::filesystem::path media_parent;
 
+  [[nodiscard]] bool uses_running_rig() const { return !rig_directory.empty(); }
   [[nodiscard]] Duration get_duration() const { return duration_seconds.value() * 1s; }
 };
 

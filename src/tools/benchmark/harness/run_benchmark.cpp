@@ -45,6 +45,14 @@ Result<ClusterConfig> create_cluster(const std::filesystem::path& directory,
   return load_cluster_config(config->directory);
 }
 
+/// Throws std::runtime_error if the rig is in use.
+Result<ClusterConfig> open_running_rig(const std::filesystem::path& directory) {
+  return load_rig_config(directory).and_then([](const ClusterConfig& config) {
+    unwrap_result(check_rig_is_idle(config));
+    return select_active_media(config);
+  });
+}
+
 }  // namespace
 
 Result<BenchmarkResult> run_benchmark(const BenchmarkOptions& options,
@@ -57,6 +65,8 @@ Result<BenchmarkResult> run_benchmark(const BenchmarkOptions& options,
   std::optional<TemporaryDirectory> media_directory;
   if (!options.media_parent.empty()) media_directory.emplace(options.media_parent);
   const auto keep_directory = [&] {
+    // The logs of a running rig may not have been collected yet.
+    if (!exists(directory) || std::filesystem::is_empty(directory)) return;
     // `cuelock verify` reads the media.
     if (media_directory && !options.recovery) media_directory->release_ownership();
     if (temporary_directory) temporary_directory->release_ownership();
@@ -64,16 +74,20 @@ Result<BenchmarkResult> run_benchmark(const BenchmarkOptions& options,
   };
   progress.reset_timer();
   std::optional<MediaGuard> media_guard;
-  const auto config = create_cluster(directory, options, media_directory, media_guard);
+  const auto config = options.uses_running_rig()
+                          ? open_running_rig(options.rig_directory)
+                          : create_cluster(directory, options, media_directory, media_guard);
   if (!config) return tl::unexpected(config.error());
   const auto& rig = config->rig;
-  progress.print_event(
-      fmt::format("Starting {} voters, {} players for {} surfaces and a sink at {} fps{}; seed {}",
-                  rig.voter_count, rig.surfaces.size() * kSlotCount, rig.surfaces.size(),
-                  format_frame_rate(rig.frame_rate),
-                  options.clock_offsets ? ", with clock offsets" : "", options.seed));
+  progress.print_event(fmt::format(
+      "{} {} voters, {} players for {} surfaces and a sink at {} fps{}; seed {}",
+      options.uses_running_rig() ? "Playing random clips on" : "Starting", rig.voter_count,
+      rig.surfaces.size() * kSlotCount, rig.surfaces.size(), format_frame_rate(rig.frame_rate),
+      options.clock_offsets ? ", with clock offsets" : "", options.seed));
   try {
-    Benchmark benchmark(*config, options, termination, progress);
+    auto run_options = options;
+    run_options.keep_directory = directory;
+    Benchmark benchmark(*config, std::move(run_options), termination, progress);
     benchmark.start_show();
     auto result = script(benchmark);
     if (!result.has_passed() || !temporary_directory) keep_directory();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "benchmark/harness/running_rig.h"
 #include "benchmark/interruption.h"
 #include "runtime/scheduling.h"
 #include "system/clock.h"
@@ -13,6 +14,7 @@ constexpr Duration kMinHealthTimeout = 30s;
 constexpr Duration kHealthTimeoutPerSurface = 200ms;
 /// A record is sent one tick early and stays in the status for one tick; the rest is margin.
 constexpr int kRecordExpiryTicks = 6;
+constexpr Duration kRigCheckInterval = 1s;
 
 std::size_t count_standbys(const ClusterStatus& status) {
   return std::ranges::count_if(
@@ -22,15 +24,17 @@ std::size_t count_standbys(const ClusterStatus& status) {
 }  // namespace
 
 SupervisedCluster::SupervisedCluster(ClusterConfig config, LocalClusterOptions options,
-                                     const TerminationSignal& termination,
+                                     bool is_running_rig, const TerminationSignal& termination,
                                      ProgressDisplay& progress,
                                      std::function<std::size_t()> count_acknowledgements)
     : LocalCluster(std::move(config), std::move(options)),
+      is_running_rig_(is_running_rig),
       termination_(termination),
       progress_(progress),
       count_acknowledgements_(std::move(count_acknowledgements)) {}
 
 SupervisedCluster::~SupervisedCluster() {
+  if (is_running_rig_) return;
   stop_all_nodes();
   remove_markers();
 }
@@ -110,7 +114,15 @@ void SupervisedCluster::poll_cluster() {
   }
   leader_cpu_.sample_process(get_pid(leader_));
   sink_cpu_.sample_process(get_pid(get_rig().get_arbiter()));
+  if (is_running_rig_) check_running_rig();
   if (progress_.is_status_due()) print_status();
+}
+
+void SupervisedCluster::check_running_rig() {
+  if (read_slewed_clock() < next_rig_check_at_) return;
+  if (const auto status = client_.fetch_status(); status && get_rig().is_voter(status->node))
+    unwrap_result(check_no_show(*status));
+  next_rig_check_at_ = read_slewed_clock() + kRigCheckInterval;
 }
 
 void SupervisedCluster::print_status() {

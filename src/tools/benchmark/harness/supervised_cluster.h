@@ -17,10 +17,12 @@ class SupervisedCluster : public LocalCluster {
  public:
   static constexpr Duration kPollInterval = 50ms;
 
-  SupervisedCluster(ClusterConfig config, LocalClusterOptions options,
+  /// With `is_running_rig`, other processes have started the nodes, so only the methods that wait
+  /// or fetch apply. Those that wait then also throw if a show begins.
+  SupervisedCluster(ClusterConfig config, LocalClusterOptions options, bool is_running_rig,
                     const TerminationSignal& termination, ProgressDisplay& progress,
                     std::function<std::size_t()> count_acknowledgements);
-  /// Stops the nodes and removes their markers.
+  /// Stops its own nodes and removes their markers.
   ~SupervisedCluster();
 
   void sleep_until(LocalTime deadline);
@@ -47,9 +49,12 @@ class SupervisedCluster : public LocalCluster {
  private:
   [[nodiscard]] const Rig& get_rig() const { return get_config().rig; }
   void poll_cluster();
+  void check_running_rig();
   void print_status();
   [[nodiscard]] Result<ClusterStatus> check_health() const;
 
+  const bool is_running_rig_;
+  LocalTime next_rig_check_at_;
   const TerminationSignal& termination_;
   ProgressDisplay& progress_;
   const std::function<std::size_t()> count_acknowledgements_;

@@ -14,6 +14,14 @@ constexpr std::int64_t kMaxFadeFrames = 180;
 /// Indexed by ActionType: play, stop, pause, resume, seek, fade.
 constexpr std::array kActionTypeWeights{40, 10, 5, 10, 10, 25};
 
+std::vector<AssetId> list_playable_assets(const Rig& rig) {
+  std::vector<AssetId> assets;
+  for (AssetId asset; asset.value < rig.assets.size(); ++asset) {
+    if (rig.assets[asset.value].frame_count > 0) assets.push_back(asset);
+  }
+  return assets;
+}
+
 }  // namespace
 
 ZipfSampler::ZipfSampler(std::size_t count, std::mt19937_64& generator) : index_by_rank_(count) {
@@ -30,12 +38,14 @@ std::size_t ZipfSampler::draw_index(std::mt19937_64& generator) {
   return index_by_rank_.at(rank_distribution_(generator));
 }
 
-Workload::Workload(Rig rig, std::uint64_t seed)
+Workload::Workload(Rig rig, std::uint64_t seed, std::string id_prefix)
     : rig_(std::move(rig)),
+      id_prefix_(std::move(id_prefix)),
+      playable_assets_(list_playable_assets(rig_)),
       generator_(seed),
       surface_sampler_(rig_.surfaces.size(), generator_),
       layer_sampler_(kLayerCount, generator_),
-      asset_sampler_(rig_.assets.size(), generator_),
+      asset_sampler_(playable_assets_.size(), generator_),
       type_distribution_(kActionTypeWeights.begin(), kActionTypeWeights.end()) {}
 
 Request Workload::generate_cue() {
@@ -47,7 +57,8 @@ Request Workload::generate_cue() {
 }
 
 Request Workload::make_cue(std::vector<Action> actions) {
-  return {.request_id = fmt::format("cue-{}", cue_count_++), .command = Cue{std::move(actions)}};
+  return {.request_id = fmt::format("{}cue-{}", id_prefix_, cue_count_++),
+          .command = Cue{std::move(actions)}};
 }
 
 Request Workload::make_go(std::string cue_number) {
@@ -79,7 +90,7 @@ Action Workload::draw_action(const SurfaceSet& surfaces) {
   Action action{.type = static_cast<ActionType>(type_distribution_(generator_)),
                 .surfaces = surfaces,
                 .layer = layer_sampler_.draw_index(generator_)};
-  const AssetId asset(asset_sampler_.draw_index(generator_));
+  const AssetId asset = playable_assets_[asset_sampler_.draw_index(generator_)];
   if (action.type == ActionType::kPlay) {
     action.asset = asset;
     action.loop = draw_integer(0, 1) == 1;

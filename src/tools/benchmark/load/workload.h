@@ -31,7 +31,7 @@ class ZipfSampler {
 /// layers and assets are Zipf-distributed, and every fourth cue addresses all surfaces.
 class Workload {
  public:
-  Workload(Rig rig, std::uint64_t seed);
+  Workload(Rig rig, std::uint64_t seed, std::string id_prefix = {});
 
   [[nodiscard]] Request generate_cue();
   /// An immediate cue with `actions` and the next request id.
@@ -53,6 +53,9 @@ class Workload {
 
   Rig rig_;
   SurfaceSet surfaces_ = rig_.get_all_surfaces();
+  std::string id_prefix_;
+  /// A media version keeps the indexes of removed assets.
+  std::vector<AssetId> playable_assets_;
   std::mt19937_64 generator_;
   ZipfSampler surface_sampler_;
   ZipfSampler layer_sampler_;

@@ -29,11 +29,19 @@ std::string format_headline_figures(const BenchmarkResult& result) {
                         result.spurious_election_costs.size(),
                         fmt::join(result.spurious_election_costs, ", "));
   }
-  text += fmt::format(
-      "Player           {:.1f} MiB peak RSS, {:.2f}% of a core apart from decoding\n",
-      static_cast<double>(result.player_peak_rss_kb) / kKibPerMib, 100 * result.player_cpu_share);
+  if (const auto& clock = result.clock) {
+    text +=
+        fmt::format("Show clock       known within {:.2f} ms, so {:.2f}% to {:.2f}% were on time\n",
+                    clock->error_bound / Milliseconds(1), clock->min_on_time_percent,
+                    clock->max_on_time_percent);
+  }
+  if (!result.usage) return text;
+  text +=
+      fmt::format("Player           {:.1f} MiB peak RSS, {:.2f}% of a core apart from decoding\n",
+                  static_cast<double>(result.usage->player_peak_rss_kb) / kKibPerMib,
+                  100 * result.usage->player_cpu_share);
   text += fmt::format("Leader, sink     {:.1f}% and {:.1f}% of a core\n",
-                      100 * result.leader_cpu_share, 100 * result.sink_cpu_share);
+                      100 * result.usage->leader_cpu_share, 100 * result.usage->sink_cpu_share);
   text += fmt::format("Host stalls      {} ms{}\n", result.stall_duration / 1ms,
                       result.real_time_priority
                           ? ""
@@ -80,16 +88,27 @@ std::vector<Figure> list_figures(const BenchmarkResult& result) {
       make_figure("defects", result.report.ticks.defects.any),
       make_figure("defects_no_stall", result.report.ticks.defects_outside_stalls.any),
       make_figure("stall_ms", result.stall_duration / 1ms),
-      make_figure("elections", result.election_count),
-      make_memory_figure("player_rss_mb", result.player_peak_rss_kb),
-      make_decimal_figure("player_cpu_pct", 100 * result.player_cpu_share, 2),
-      make_decimal_figure("leader_cpu_pct", 100 * result.leader_cpu_share, 1),
-      make_decimal_figure("sink_cpu_pct", 100 * result.sink_cpu_share, 1),
-      make_figure("spurious", std::ssize(costs)),
-      make_decimal_figure(
-          "spurious_per_h",
-          costs.empty() ? 0 : static_cast<double>(std::ssize(costs) * 1.0h / result.duration), 1),
-      make_figure("spurious_frames", costs.empty() ? 0 : std::ranges::max(costs))};
+      make_figure("elections", result.election_count)};
+  if (const auto& usage = result.usage) {
+    figures.insert(figures.end(),
+                   {make_memory_figure("player_rss_mb", usage->player_peak_rss_kb),
+                    make_decimal_figure("player_cpu_pct", 100 * usage->player_cpu_share, 2),
+                    make_decimal_figure("leader_cpu_pct", 100 * usage->leader_cpu_share, 1),
+                    make_decimal_figure("sink_cpu_pct", 100 * usage->sink_cpu_share, 1)});
+  }
+  if (const auto& clock = result.clock) {
+    figures.insert(figures.end(),
+                   {make_decimal_figure("clock_error_ms", clock->error_bound / Milliseconds(1), 2),
+                    make_decimal_figure("on_time_min_pct", clock->min_on_time_percent, 2),
+                    make_decimal_figure("on_time_max_pct", clock->max_on_time_percent, 2)});
+  }
+  figures.insert(
+      figures.end(),
+      {make_figure("spurious", std::ssize(costs)),
+       make_decimal_figure(
+           "spurious_per_h",
+           costs.empty() ? 0 : static_cast<double>(std::ssize(costs) * 1.0h / result.duration), 1),
+       make_figure("spurious_frames", costs.empty() ? 0 : std::ranges::max(costs))});
   figures.insert(figures.end(), result.scenario_figures.begin(), result.scenario_figures.end());
   return figures;
 }

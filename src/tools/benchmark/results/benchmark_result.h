@@ -14,6 +14,21 @@ struct Figure {
   std::string value;
 };
 
+struct ProcessUsage {
+  std::int64_t player_peak_rss_kb = 0;
+  double player_cpu_share = 0;
+  double leader_cpu_share = 0;
+  double sink_cpu_share = 0;
+};
+
+/// Of the estimate of the show clock, and so of every cue-to-screen time.
+struct ClockAccuracy {
+  Duration error_bound{};
+  /// The share on time at the two ends of that bound.
+  double min_on_time_percent = 0;
+  double max_on_time_percent = 0;
+};
+
 struct BenchmarkResult {
   VerificationReport report;
   /// Whether defective ticks outside host stalls fail the run.
@@ -30,10 +45,10 @@ struct BenchmarkResult {
   Duration duration{};
   Duration stall_duration{};
   bool real_time_priority = false;
-  std::int64_t player_peak_rss_kb = 0;
-  double player_cpu_share = 0;
-  double leader_cpu_share = 0;
-  double sink_cpu_share = 0;
+  /// Set for a cluster that the benchmark has started.
+  std::optional<ProcessUsage> usage;
+  /// Set for a running rig.
+  std::optional<ClockAccuracy> clock;
   std::vector<Figure> scenario_figures;
 
   void add_figures(const std::vector<Figure>& figures) {

@@ -46,19 +46,23 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {.name = "single_cue",
      .description = "Single cues, 10 ms apart",
      .run_script = run_single_cue,
-     .is_default = true},
+     .is_default = true,
+     .only_sends_cues = true},
     {.name = "burst_array",
      .description = "Bursts 250 ms apart, each sent as one array",
      .run_script = run_burst_array,
-     .is_default = true},
+     .is_default = true,
+     .only_sends_cues = true},
     {.name = "burst_separate",
      .description = "Bursts 250 ms apart, each sent as simultaneous requests",
      .run_script = run_burst_separate,
-     .is_default = true},
+     .is_default = true,
+     .only_sends_cues = true},
     {.name = "burst_spread",
      .description = "Consecutive bursts, each spread over one second",
      .run_script = run_burst_spread,
-     .is_default = true},
+     .is_default = true,
+     .only_sends_cues = true},
     {.name = "leader_kill",
      .description = "SIGKILL to the leader, in a cue stream and in a burst",
      .run_script = run_leader_fault<LeaderFault::kKill>,
@@ -72,10 +76,12 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      .is_default = true},
     {.name = "burst_consoles",
      .description = "Bursts 250 ms apart, each sent as one array per console",
-     .run_script = run_burst_consoles},
+     .run_script = run_burst_consoles,
+     .only_sends_cues = true},
     {.name = "stream",
      .description = "Single cues at random times (200 cues/s for 50 s)",
      .run_script = run_stream,
+     .only_sends_cues = true,
      .duration_seconds = 50,
      .cue_rate = 200},
     {.name = "slow_surface",
@@ -109,6 +115,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      .run_script = run_console_flood,
      .min_voter_count = 3,
      .min_console_count = 2,
+     .only_sends_cues = true,
      .duration_seconds = 10,
      .cue_rate = 100'000},
     {.name = "show_load",
@@ -165,8 +172,13 @@ std::span<const Scenario> list_scenarios() {
 Result<std::vector<Scenario>> select_scenarios(const std::vector<std::string>& names,
                                                const BenchmarkOptions& options) {
   std::vector<Scenario> scenarios;
+  const auto is_permitted = [&](const Scenario& scenario) {
+    return scenario.only_sends_cues || !options.uses_running_rig();
+  };
   if (names.empty()) {
-    std::ranges::copy_if(kScenarios, std::back_inserter(scenarios), &Scenario::is_default);
+    std::ranges::copy_if(kScenarios, std::back_inserter(scenarios), [&](const Scenario& scenario) {
+      return scenario.is_default && is_permitted(scenario);
+    });
   }
   for (const auto& name : names) {
     const auto* scenario = std::ranges::find(kScenarios, name, &Scenario::name);
@@ -174,6 +186,9 @@ Result<std::vector<Scenario>> select_scenarios(const std::vector<std::string>& n
       return make_error("unknown scenario \"{}\"; `cuelock bench --help` lists them", name);
     }
     if (std::ranges::count(names, name) > 1) return make_error("scenario {} is repeated", name);
+    if (!is_permitted(*scenario)) {
+      return make_error("scenario {} needs a cluster of its own; run it without --cluster", name);
+    }
     scenarios.push_back(*scenario);
   }
   for (const auto& scenario : scenarios) {

@@ -18,6 +18,8 @@ struct Scenario {
   std::size_t min_console_count = 1;
   /// Whether it runs when no scenario is named.
   bool is_default = false;
+  /// It touches no process, file or cue list, so it can use a rig that is already running.
+  bool only_sends_cues = false;
   /// It requires `enter_private_network`.
   bool cuts_network = false;
   /// The defaults of the options with these names; 0 if the scenario does not use them.
@@ -29,7 +31,8 @@ struct Scenario {
 [[nodiscard]] std::span<const Scenario> list_scenarios();
 
 /// The scenarios in `names`, or the default set if it is empty. Fails on an unknown or repeated
-/// name, and if a scenario needs more voters, surfaces or consoles than `options` has.
+/// name, and if a scenario needs more voters, surfaces or consoles than `options` has, or a cluster
+/// of its own.
 [[nodiscard]] Result<std::vector<Scenario>> select_scenarios(const std::vector<std::string>& names,
                                                              const BenchmarkOptions& options);
 

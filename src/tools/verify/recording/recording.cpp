@@ -79,8 +79,9 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   evidence->get_media_digest = [&](MediaPosition position) { return digests.get_digest(position); };
 
   Verifier verifier(std::move(*evidence));
-  const auto performance = options.performance ? verifier.select_performance(*options.performance)
-                                               : RecordedPerformance();
+  auto performance = options.performance ? verifier.select_performance(*options.performance)
+                                         : RecordedPerformance();
+  if (options.range) performance = verifier.select_range(*options.range);
   if (!performance) return tl::unexpected(performance.error());
   DamageList frame_damage;
   DamageList new_damage;

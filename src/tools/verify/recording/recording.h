@@ -22,6 +22,8 @@ struct VerifyOptions {
   RequestObserver observe_request;
   /// Limits the report and the observers to the performance with this number.
   std::optional<std::int64_t> performance;
+  /// Limits them to these ticks and entries instead; see Verifier::select_range.
+  std::optional<RecordedPerformance> range;
 };
 
 /// From VerifyOptions::history_file or its default; empty if the recording has no history.

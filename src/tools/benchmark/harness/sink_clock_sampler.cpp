@@ -1,0 +1,40 @@
+#include "benchmark/harness/sink_clock_sampler.h"
+
+#include <condition_variable>
+#include <mutex>
+
+namespace cuelock {
+namespace {
+
+constexpr Duration kClockSampleInterval = 2s;
+
+}  // namespace
+
+SinkClockSampler::SinkClockSampler(const ClusterConfig& config)
+    : client_(MaintenanceClient::create_for_node(config, config.rig.get_first_sink())) {
+  unwrap_result(add_sample());
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any timer;
+    while (
+        !timer.wait_for(lock, stop, kClockSampleInterval, [&] { return stop.stop_requested(); })) {
+      // The interpolation spans a missing sample.
+      std::ignore = add_sample();
+    }
+  });
+}
+
+ClockOffset SinkClockSampler::finish_sampling() {
+  thread_ = {};
+  unwrap_result(add_sample());
+  return ClockOffset(samples_);
+}
+
+Result<> SinkClockSampler::add_sample() {
+  return client_.read_clock().map([&](const ClockReading& reading) {
+    samples_.push_back(make_offset_sample(reading.sent_at, reading.time, reading.replied_at));
+  });
+}
+
+}  // namespace cuelock
