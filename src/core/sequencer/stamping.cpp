@@ -59,26 +59,30 @@ std::optional<Refusal> find_asset_refusal(const StampedRequest& stamped,
   return Refusal{RefusalReason::kUnknownAsset};
 }
 
-/// Refuses a media switch at `key` that would take the asset of a waiting cue.
+/// Whether `media` lacks an asset of a version that may be active before the entry at `index`.
+bool may_remove_asset(const MediaSwitch& media, LogIndex index, const VoterState& state) {
+  for (auto earlier = state.media_switches.lower_bound(index);;) {
+    const auto& [earlier_index, active] = *--earlier;
+    for (AssetId asset; asset.value < active.frame_counts.size(); ++asset) {
+      if (active.get_frame_count(asset) > 0 && media.get_frame_count(asset) == 0) return true;
+    }
+    if (earlier_index <= state.decided_index) return false;
+  }
+}
+
+/// Refuses a media switch at `key` that would take the asset of a waiting cue or, unless it is
+/// forced, of a layer. `reschedule` is one that is being built, or null.
 std::optional<Refusal> find_switch_refusal(const Request& request, CueKey key,
-                                           const VoterStateMachine& state_machine,
+                                           const StampInputs& inputs,
                                            const Reschedule* reschedule = nullptr) {
   const auto* media = std::get_if<MediaSwitch>(&request.command);
   if (media == nullptr) return std::nullopt;
-  const auto cue = ScheduleForecast(state_machine, reschedule).find_dependent_cue(*media, key);
+  auto cue = ScheduleForecast(inputs.state_machine, reschedule).find_dependent_cue(*media, key);
+  if (!cue && request.protects_layers &&
+      may_remove_asset(*media, key.index, inputs.state_machine.get_state()))
+    cue = inputs.snapshots.find_dependent_layer(*media, key, reschedule);
   if (!cue) return std::nullopt;
   return Refusal{.reason = RefusalReason::kAssetInUse, .dependent_cue = *cue};
-}
-
-/// Refuses a media switch that would empty a layer.
-std::optional<Refusal> find_layer_refusal(const StampedRequest& stamped,
-                                          const StampInputs& inputs) {
-  const auto* media = std::get_if<MediaSwitch>(&stamped.request.command);
-  if (media == nullptr || !stamped.request.protects_layers) return std::nullopt;
-  const auto layer = inputs.snapshots.find_dependent_layer(
-      *media, inputs.state_machine.get_state().get_media(), stamped.assigned_frame);
-  if (!layer) return std::nullopt;
-  return Refusal{.reason = RefusalReason::kAssetInUse, .dependent_cue = *layer};
 }
 
 bool has_only_stops(const StampedRequest& stamped) {
@@ -318,9 +322,8 @@ Operation stamp_request(Request request, const ForwardedRequests& source,
   if (!refusal) {
     refusal = find_switch_refusal(
         stamped.request, {stamped.assigned_frame, inputs.state_machine.get_position().index + 1},
-        inputs.state_machine);
+        inputs);
   }
-  if (!refusal) refusal = find_layer_refusal(stamped, inputs);
   if (const auto index = state_machine.refused_gos.find_refusal(stamped, source);
       index && !refusal) {
     stamped.target_index = *index;
@@ -365,8 +368,7 @@ Reschedule make_reschedule(LogIndex release_index, int miss_count, const StampIn
     auto refusal = dependencies.find_refusal(stamped);
     const CueKey key{std::max(stamped.assigned_frame, reschedule.frame), undecided.index};
     if (!refusal) refusal = find_refusal(stamped, key.frame, inputs);
-    if (!refusal)
-      refusal = find_switch_refusal(stamped.request, key, inputs.state_machine, &reschedule);
+    if (!refusal) refusal = find_switch_refusal(stamped.request, key, inputs, &reschedule);
     if (!refusal) continue;
     dependencies.add_refused(stamped);
     reschedule.refused_entries.push_back({undecided.index, *refusal});

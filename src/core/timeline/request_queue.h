@@ -36,6 +36,7 @@ class RequestQueue {
  public:
   /// Adds a request or applies a Reschedule.
   std::optional<Declaration> read_entry(const Log& log, LogIndex index);
+  void apply_reschedule(const Reschedule& reschedule, LogIndex index);
   /// Removes the requests up to `last`, and passes each to `consume`.
   void pop_requests(LogIndex last, const auto& consume) {
     auto request = requests_.begin();
@@ -48,8 +49,6 @@ class RequestQueue {
   [[nodiscard]] std::span<const TimedRequest> get_requests() const { return requests_; }
 
  private:
-  void apply_reschedule(const Reschedule& reschedule, LogIndex index);
-
   std::vector<TimedRequest> requests_;
 };
 

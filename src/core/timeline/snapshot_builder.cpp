@@ -10,11 +10,30 @@ namespace {
 /// Bounds the time of a forecast. A voter is further behind only soon after its start.
 constexpr std::int64_t kMaxForecastEntryCount = 8192;
 
-bool removes_asset(const MediaSwitch& media, const MediaSwitch& active) {
-  for (std::size_t index = 0; index < active.frame_counts.size(); ++index) {
-    if (active.frame_counts[index] > 0 && media.get_frame_count(AssetId(index)) == 0) return true;
+/// By layer, the surfaces on which a waiting step or a scheduled cue fades to a visible opacity.
+std::array<SurfaceSet, kLayerCount> list_pending_fade_ins(const CueSchedule& schedule) {
+  std::array<SurfaceSet, kLayerCount> surfaces;
+  const auto add_actions = [&](const std::vector<Action>& actions) {
+    for (const auto& action : actions) {
+      if (action.type == ActionType::kFade && action.opacity > 0)
+        surfaces.at(action.layer) = surfaces.at(action.layer) | action.surfaces;
+    }
+  };
+  for (const auto& sequence : schedule.get_state().sequences) {
+    for (const auto& step : std::span(sequence.table->steps).subspan(sequence.next_index))
+      add_actions(step->actions);
   }
-  return false;
+  for (const auto& [frame, cues] : schedule.get_scheduled_cues()) {
+    for (const auto& cue : cues) {
+      if (const auto* plain = std::get_if<Cue>(&cue.stamped->request.command))
+        add_actions(plain->actions);
+      if (!cue.stamped->resolution) continue;
+      for (const auto& operation : cue.stamped->resolution->operations) {
+        for (const auto& step : operation.steps) add_actions(step.actions);
+      }
+    }
+  }
+  return surfaces;
 }
 
 /// The surfaces whose layers `node` evaluates.
@@ -58,35 +77,47 @@ bool SnapshotBuilder::fold_batch(LogIndex release_index, std::optional<LogIndex>
   return true;
 }
 
-std::optional<std::string> SnapshotBuilder::find_dependent_layer(const MediaSwitch& media,
-                                                                 const MediaSwitch& active,
-                                                                 ShowFrame frame) const {
-  if (!removes_asset(media, active)) return std::nullopt;
+std::optional<std::string> SnapshotBuilder::find_dependent_layer(
+    const MediaSwitch& media, CueKey key, const Reschedule* reschedule) const {
   if (!log_.contains(read_position_) ||
       log_.get_last_index() - read_position_.index > kMaxForecastEntryCount)
     return "possibly a layer (the leader is still reading its log)";
-  const auto layers = forecast_state(frame).layers;
+  const auto schedule = forecast_schedule(key, reschedule);
+  const auto is_emptied = [&](const Layer& layer) {
+    return !layer.empty() && media.get_frame_count(layer.asset) == 0;
+  };
+  const auto fade_ins = list_pending_fade_ins(schedule);
+  const auto& layers = schedule.get_state().layers;
   for (std::size_t index = 0; index < layers.size(); ++index) {
     const Layer& layer = layers[index];
-    const bool is_visible = layer.end_opacity > 0 || get_opacity(layer, frame) > 0;
-    if (!layer.empty() && is_visible && media.get_frame_count(layer.asset) == 0) {
+    const SurfaceId surface(index / kLayerCount);
+    const bool is_visible = layer.end_opacity > 0 || get_opacity(layer, key.frame) > 0 ||
+                            fade_ins.at(index % kLayerCount).contains(surface);
+    if (is_visible && is_emptied(layer)) {
       return fmt::format("layer {} of {}", index % kLayerCount,
-                         context_.rig.surfaces.at(index / kLayerCount).name);
+                         context_.rig.surfaces.at(surface.value).name);
     }
+  }
+  for (const auto& sequence : schedule.get_state().sequences) {
+    const bool awaits_clip = sequence.followed && (!sequence.origin || sequence.origin > key.frame);
+    if (awaits_clip && is_emptied(sequence.followed->state))
+      return fmt::format("the chain of cue {} of {}", sequence.cue_number, sequence.list);
   }
   return std::nullopt;
 }
 
-PlaybackState SnapshotBuilder::forecast_state(ShowFrame frame) const {
+CueSchedule SnapshotBuilder::forecast_schedule(CueKey key, const Reschedule* reschedule) const {
   auto schedule = schedule_;
   auto requests = unsettled_;
   const auto last = log_.get_last_index();
   for (auto index = read_position_.index + 1; index <= last; ++index)
     requests.read_entry(log_, index);
-  requests.pop_requests(
-      last, [&](ScheduledCue request) { std::ignore = schedule.add_request(std::move(request)); });
-  std::ignore = schedule.advance_to(frame);
-  return schedule.get_state();
+  if (reschedule != nullptr) requests.apply_reschedule(*reschedule, last + 1);
+  requests.pop_requests(key.index - 1, [&](ScheduledCue request) {
+    std::ignore = schedule.add_request(std::move(request));
+  });
+  std::ignore = schedule.advance_to(key.frame);
+  return schedule;
 }
 
 std::optional<Snapshot> SnapshotBuilder::make_snapshot(NodeId receiver) const {

@@ -23,17 +23,17 @@ class SnapshotBuilder {
   /// The last entry on which the snapshot depends.
   [[nodiscard]] LogPosition get_read_position() const { return read_position_; }
   [[nodiscard]] const CueSchedule& get_schedule() const { return schedule_; }
-  /// Names a layer that a switch from `active` to `media` at `frame` may empty, if every request of
-  /// the log runs. A layer that fades to 0 does not count.
+  /// Names a chain that a switch to `media` at `key` would end, or a layer that it would empty and
+  /// that is or will become visible. `reschedule` is one that is being built, or null.
   [[nodiscard]] std::optional<std::string> find_dependent_layer(const MediaSwitch& media,
-                                                                const MediaSwitch& active,
-                                                                ShowFrame frame) const;
+                                                                CueKey key,
+                                                                const Reschedule* reschedule) const;
   /// Unset if this node does not evaluate the surfaces of `receiver`.
   [[nodiscard]] std::optional<Snapshot> make_snapshot(NodeId receiver) const;
 
  private:
   /// Reads every entry after `read_position_`.
-  [[nodiscard]] PlaybackState forecast_state(ShowFrame frame) const;
+  [[nodiscard]] CueSchedule forecast_schedule(CueKey key, const Reschedule* reschedule) const;
 
   NodeContext& context_;
   const Log& log_;

@@ -49,6 +49,59 @@ TEST_F(PlayingLayerTest, ForcedActivationEmptiesTheLayer) {
   EXPECT_EQ(compute_playback().positions[0], kEmpty);
 }
 
+TEST_F(PlayingLayerTest, RefusesAnActivationThatWouldEndTheChainOfAnInvisibleClip) {
+  auto list = make_list(2);
+  list.cues[0].continuation = Continuation::kAutoFollow;
+  list.cues[0].actions = {{.surfaces = {kSurface0}, .asset = kShortAsset},
+                          {ActionType::kFade, {kSurface0}}};
+  load_list(list);
+  send_request(make_transport(TransportVerb::kGo));
+  EXPECT_EQ(send_request(make_switch()).dependent_cue, "the chain of cue 1 of main");
+  advance_time(1s);
+  EXPECT_THAT(compute_playback().cue_numbers, testing::ElementsAre("1", "2"));
+  EXPECT_THAT(send_request(make_switch()), is_acknowledged());
+}
+
+TEST_F(PlayingLayerTest, RefusesAnActivationThatWouldEmptyALayerBeforeItsFadeIn) {
+  const Action fade_in{.type = ActionType::kFade, .surfaces = {kSurface0}, .opacity = kFullOpacity};
+  auto list = make_list(1);
+  list.cues[0].pre_wait_frames = 60;
+  list.cues[0].actions = {fade_in};
+  load_list(list);
+  auto scheduled_cue = make_request(Cue{{fade_in}});
+  scheduled_cue.delay_frames = 60;
+  for (const auto& request : {make_transport(TransportVerb::kGo), scheduled_cue}) {
+    send_request(make_request(Cue{{{.surfaces = {kSurface0}, .asset = kShortAsset, .loop = true},
+                                   {ActionType::kFade, {kSurface0}}}}));
+    send_request(request);
+    ASSERT_THAT(send_request(make_switch()), is_refused(RefusalReason::kAssetInUse));
+    advance_time(2s);
+  }
+}
+
+TEST_F(PlayingLayerTest, RefusesAnActivationIfTheCancelBeforeItBecomesTooLate) {
+  advance_time(1s);
+  auto cue = make_request(Cue{{{.surfaces = {kSurface0}, .asset = kShortAsset, .loop = true}}});
+  cue.delay_frames = 9;
+  ASSERT_THAT(send_request(cue), is_on_time());
+  drop_messages(voters_, {sink_}, is_message<ReleaseRequest>, 200ms);
+  const auto& cancel = cluster_->submit_request(get_leader(), make_request(Cancel{cue.request_id}));
+  advance_time(5ms);
+  EXPECT_THAT(send_request(make_switch()), is_refused(RefusalReason::kAssetInUse));
+  EXPECT_THAT(wait_for_reply(cancel), is_refused(RefusalReason::kCancelTooLate));
+}
+
+TEST_F(PlayingLayerTest, RefusesAnActivationIfTheStopBeforeItBecomesTooLate) {
+  send_action({.asset = kShortAsset, .loop = true});
+  advance_time(1s);
+  auto stop = make_transport(TransportVerb::kStop);
+  stop.max_delay_frames = 2;
+  drop_messages(voters_, {sink_}, is_message<ReleaseRequest>, 200ms);
+  const auto& attempt = cluster_->submit_request(get_leader(), stop);
+  EXPECT_THAT(send_request(make_switch()), is_refused(RefusalReason::kAssetInUse));
+  EXPECT_THAT(wait_for_reply(attempt), is_refused(RefusalReason::kTooLate));
+}
+
 /// Cue 2 plays a missing asset on layer 0 of surface 0, and cue 5 replaces that clip.
 class GotoMissingAssetTest : public PlayingLayerTest {
  protected:
