@@ -227,9 +227,11 @@ RetryClassifier::AttemptKind Gateway::classify_attempt(const Attempt& attempt,
   if (record.scope == state_machine_.get_state().get_request_scope()) return kUnknown;
   if (!attempt.request.has_fingerprint(record.fingerprint)) return kReuse;
   if (!attempt.received_frame) return kUnknown;
+  const auto stopped_time = retries_.measure_stopped_time(record.received_frame);
   if (*attempt.received_frame - record.received_frame >
-      context_.rig.frame_rate.count_frames(kRetryWindow))
+      context_.rig.frame_rate.count_frames(kRetryWindow - stopped_time.value_or(0s)))
     return kReuse;
+  if (!stopped_time) return kAmbiguous;
   // An answer can be lost after it was sent, and no client repeats a show before the next start.
   if (const auto& state = state_machine_.get_state(); record.scope >= state.performance_scope) {
     return retries_.is_scope_confirmed(state.get_request_scope(), attempt.admission_time)

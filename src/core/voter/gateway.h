@@ -51,6 +51,7 @@ class Gateway {
     retries_.observe_frame(frame);
     go_failure_.observe_frame(frame);
   }
+  void observe_clock(const ClockBound& bound) { retries_.observe_clock(bound); }
   /// Requires that this voter is admitted, and that the state machine has read its whole log.
   void answer_query(const Origin& origin, const RetryQuery& query);
   void receive_report(const Origin& origin, const RetryReport& report);

@@ -5,6 +5,8 @@ namespace {
 
 /// Covers an attempt that arrives at the end of the retry window and waits for its whole timeout.
 constexpr Duration kAnswerRetention = kRetryWindow + (2 * kRequestTimeout);
+/// Each of two values of ClockBound::wall_origin may be 100 ms out of date.
+constexpr Duration kWallOriginTolerance = 200ms;
 /// A report of this many requests fits one datagram.
 constexpr std::size_t kMaxReportedCount = 96;
 
@@ -29,6 +31,21 @@ void RetryClassifier::observe_frame(ShowFrame frame) {
   // The clock of the voter that received a request may be up to a frame ahead.
   if (!frame_) reports_[context_.id.value].start_frame = frame + 1;
   frame_ = frame;
+}
+
+void RetryClassifier::observe_clock(const ClockBound& bound) {
+  era_ = bound.era;
+  if (bound.wall_origin) wall_origins_[era_] = *bound.wall_origin;
+}
+
+std::optional<Duration> RetryClassifier::measure_stopped_time(ShowFrame frame) const {
+  // An era that continues a stopped clock starts with the last tick of the previous one.
+  const auto time = context_.rig.frame_rate.get_frame_start(frame);
+  if (time > era_ || era_ == ShowTime()) return Duration();
+  const auto next_era = wall_origins_.lower_bound(time);
+  if (next_era == wall_origins_.begin() || !wall_origins_.contains(era_)) return std::nullopt;
+  return std::max(wall_origins_.at(era_) - std::prev(next_era)->second - kWallOriginTolerance,
+                  Duration());
 }
 
 void RetryClassifier::record_answer(const RequestRecord& record) {

@@ -26,6 +26,11 @@ class RetryClassifier {
   explicit RetryClassifier(NodeContext& context);
 
   void observe_frame(ShowFrame frame);
+  /// Call it first with the bound that the previous process stored.
+  void observe_clock(const ClockBound& bound);
+  /// How long the show clock has stood still since `frame`, by this host's wall clock. Unset if
+  /// this voter does not know the era of `frame`.
+  [[nodiscard]] std::optional<Duration> measure_stopped_time(ShowFrame frame) const;
   /// This voter is giving a client the final answer of `record`.
   void record_answer(const RequestRecord& record);
 
@@ -69,6 +74,9 @@ class RetryClassifier {
   NodeContext& context_;
   std::vector<NodeId> peers_;
   std::optional<ShowFrame> frame_;
+  ShowTime era_;
+  /// ClockBound::wall_origin of each era that this process has seen.
+  std::map<ShowTime, WallTime> wall_origins_;
   /// Indexed by NodeId, this voter included.
   std::vector<VoterReport> reports_;
   /// One element per log entry, from `first_index_` on.

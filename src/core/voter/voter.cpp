@@ -35,6 +35,7 @@ Voter::Voter(NodeContext& context, Disk& disk)
       media_table_(context),
       sink_fetcher_(context, log_, {context.rig.get_sink()}) {
   sink_status_.surfaces.resize(context.rig.surfaces.size());
+  gateway_.observe_clock(clock_.get_bound());
   publish_assignments();
 }
 
@@ -232,6 +233,7 @@ void Voter::drop_stale_sequencer() {
 }
 
 void Voter::poll_gateway() {
+  gateway_.observe_clock(clock_.get_bound());
   if (const auto frame = clock_.get_frame_at(context_.now)) gateway_.observe_frame(*frame);
   if (auto request = levels_.take_request())
     submit_request(LevelCoalescer::kAttempt, EncodedRequest(*request), {context_.now});

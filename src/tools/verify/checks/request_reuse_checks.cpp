@@ -77,7 +77,8 @@ class ReuseChecker {
         get_scope(first) != get_scope(second) &&
         compute_fingerprint(first.stamped.request) == compute_fingerprint(second.stamped.request) &&
         second.stamped.received_frame - first.stamped.received_frame <=
-            evidence_.rig.frame_rate.count_frames(kRetryWindow) &&
+            evidence_.rig.frame_rate.count_frames(kRetryWindow -
+                                                  measure_stopped_time(first, second)) &&
         (!has_start_between(first, second) ||
          std::ranges::none_of(uses.attempts, may_be_answered))) {
       report_.add_violation(Check::kRequestRanTwice, "{} is a retry of index {}, which had run",
@@ -90,8 +91,24 @@ class ReuseChecker {
     return interpreter_.get_request_scope(logged.stamped.request, logged.position.index);
   }
 
-  /// Voters measure the age of `logged` in show time. Unless an era has lost time, that is at least
-  /// the real time since its first answer.
+  /// The real time between the two arrivals that the show clock did not count.
+  [[nodiscard]] Duration measure_stopped_time(const LoggedRequest& first,
+                                              const LoggedRequest& second) const {
+    const auto find_origin = [&](const LoggedRequest& logged) {
+      const auto time = evidence_.rig.frame_rate.get_frame_start(logged.stamped.received_frame);
+      auto origin = sink_clocks_.empty() ? LocalTime() : sink_clocks_.front().origin;
+      // The interval of a clock ends with the first tick of the next one.
+      for (std::size_t index = 1; index < sink_clocks_.size(); ++index) {
+        if (time >= ShowTime(sink_clocks_[index - 1].interval.end - sink_clocks_[index].origin))
+          origin = sink_clocks_[index].origin;
+      }
+      return origin;
+    };
+    return std::max(find_origin(second) - find_origin(first), Duration());
+  }
+
+  /// Voters count the age of `logged` in show time, and add a stop of that clock only if their wall
+  /// clocks show it.
   [[nodiscard]] bool exceeds_show_age(const ClientAttempt& attempt, const LoggedRequest& logged,
                                       Duration max_age) const {
     const auto received_at =

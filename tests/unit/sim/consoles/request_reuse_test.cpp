@@ -132,6 +132,54 @@ TEST_F(RequestReuseTest, RetryDoesNotRunAgainAfterEveryVoterHasRestarted) {
   EXPECT_EQ(count_executed_cues(), 1);
 }
 
+class StoppedRigReuseTest : public RequestReuseTest {
+ protected:
+  void SetUp() override {
+    RequestReuseTest::SetUp();
+    advance_time(2s);
+    request_ = make_cue();
+    first_reply_ = send_request(request_);
+    advance_time(200ms);
+  }
+
+  /// The markers survive, so the show clock continues from its last tick.
+  void stop_rig(Duration duration) {
+    kill_nodes(nodes_);
+    advance_time(duration);
+    start_nodes(nodes_);
+    advance_time(2s);
+  }
+
+  Request request_;
+  Reply first_reply_;
+};
+
+TEST_F(StoppedRigReuseTest, TimeWithoutAShowClockCountsTowardTheRetryWindow) {
+  send_transport(TransportVerb::kEndPerformance);
+  stop_rig(9s);
+  EXPECT_GT(send_request(request_).log_index, first_reply_.log_index);
+  EXPECT_EQ(count_executed_cues(), 2);
+}
+
+TEST_F(StoppedRigReuseTest, StopBeforeTheChangeOfPerformanceCountsToo) {
+  stop_rig(15s);
+  start_performance();
+  EXPECT_THAT(send_request(request_), is_acknowledged());
+  EXPECT_EQ(count_executed_cues(), 2);
+}
+
+TEST_F(StoppedRigReuseTest, RetryAfterAShortStopGetsItsAnswer) {
+  send_transport(TransportVerb::kEndPerformance);
+  stop_rig(4s);
+  EXPECT_EQ(send_request(request_), first_reply_);
+}
+
+TEST_F(StoppedRigReuseTest, RequestOfUnknownAgeIsRefused) {
+  send_transport(TransportVerb::kEndPerformance);
+  for (const auto duration : {15s, 1s}) stop_rig(duration);
+  EXPECT_THAT(send_request(request_), is_refused(RefusalReason::kAmbiguousRetry));
+}
+
 TEST_F(RequestReuseTest, CopyThatWaitedInAPausedVoterGetsTheSameAnswer) {
   const auto voter = list_followers().front();
   const auto request = make_cue();
