@@ -193,15 +193,10 @@ Result<Request> decode_body(const Route& route, JsonElement json, const NameInde
   request.group_references = std::move(resolver.references);
   if (route.endpoint == Endpoint::kVerb && route.verb == TransportVerb::kGo)
     request.expected_cue_number = read_cue_number(reader, route.verb, "expected_cue_number");
-  if (defaults.request_id.empty() || reader.has_field("request_id")) {
-    request.request_id = reader.read_string("request_id");
-  } else {
-    request.request_id = defaults.request_id;
-    request.console = defaults.console;
-  }
-  // Without a console, the GOs of all clients would count as double presses of each other.
-  if (has_verb(request, fires_cue)) request.console = defaults.console;
-  if (const auto name = reader.read_optional<std::string_view>("console")) request.console = *name;
+  request.request_id = defaults.request_id.empty() || reader.has_field("request_id")
+                           ? reader.read_string("request_id")
+                           : defaults.request_id;
+  request.console = reader.read_optional<std::string_view>("console").value_or(defaults.console);
   if (route.endpoint == Endpoint::kMedia)
     request.protects_layers = !reader.read_optional<bool>("force").value_or(false);
   if (route.endpoint != Endpoint::kService) {

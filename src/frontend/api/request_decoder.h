@@ -10,7 +10,7 @@
 
 namespace cuelock {
 
-/// For a request that has no request_id. If `request_id` is empty, such a request is invalid.
+/// For a request that omits these fields. If `request_id` is empty, that field is required.
 struct RequestDefaults {
   std::string request_id;
   std::string console;

@@ -66,6 +66,12 @@ void merge_input(ControlInput source, ControlInput& destination) {
 }  // namespace
 
 struct ControlHub::State {
+  struct DeferredInput {
+    std::function<bool(const std::string&)> may_have_console;
+    /// Each submits a request that arrived after this input.
+    std::vector<std::function<void()>> successors;
+  };
+
   State(const Rig& rig, ControlHubOptions hub_options)
       : options(std::move(hub_options)), names(rig) {}
 
@@ -160,6 +166,7 @@ struct ControlHub::State {
   std::uint64_t generated_id_count = 0;
   AttemptTable attempts;
   std::int64_t command_count = 0;
+  std::vector<DeferredInput> deferred_inputs;
 
   std::optional<ControlInput> staged_input;
   /// Whether a request or level of `staged_input` is from a stream.
@@ -236,10 +243,31 @@ std::string ControlHub::generate_request_id(std::string_view prefix) {
 
 void ControlHub::submit_request(const Request& request, Arrival arrival, ReplyHandler on_reply,
                                 std::uint64_t connection_id) {
+  for (auto& input : std::views::reverse(state_->deferred_inputs)) {
+    if (has_verb(request, is_panic) || !input.may_have_console(request.console)) continue;
+    input.successors.emplace_back([=, this, handler = std::move(on_reply)] {
+      submit_request(request, arrival, handler, connection_id);
+    });
+    return;
+  }
   ++state_->command_count;
   state_->has_stream_input |= arrival.stream_id != 0;
   state_->attempts.add_request(connection_id, request, arrival, std::move(on_reply),
                                state_->stage_input());
+}
+
+void ControlHub::begin_deferred_input(std::function<bool(const std::string&)> may_have_console) {
+  state_->deferred_inputs.push_back({std::move(may_have_console)});
+}
+
+void ControlHub::finish_deferred_input(const std::function<void()>& submit_input) {
+  // These requests precede the later inputs, and must not wait for them.
+  auto inputs = std::exchange(state_->deferred_inputs, {});
+  submit_input();
+  for (const auto& submit_successor : inputs.front().successors) submit_successor();
+  auto& remaining = state_->deferred_inputs;
+  remaining.insert(remaining.begin(), std::move_iterator(inputs.begin() + 1),
+                   std::move_iterator(inputs.end()));
 }
 
 void ControlHub::submit_sink_command(SinkVerb verb, NodeId player, Arrival arrival,

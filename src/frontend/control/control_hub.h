@@ -94,6 +94,12 @@ class ControlHub {
   /// The sender is `request.console` or, if that is empty, `connection_id`.
   void submit_request(const Request& request, Arrival arrival, ReplyHandler on_reply,
                       std::uint64_t connection_id = 0);
+  /// Keeps the order of a console whose input is decoded on another thread. Until the matching
+  /// `finish_deferred_input`, each request other than a panic waits if `may_have_console` is true
+  /// for its console.
+  void begin_deferred_input(std::function<bool(const std::string&)> may_have_console);
+  /// Ends the oldest deferred input: calls `submit_input`, then submits the requests that waited.
+  void finish_deferred_input(const std::function<void()>& submit_input);
   /// Bypasses the log. The reply is kAcknowledged once the sink has executed the command.
   void submit_sink_command(SinkVerb verb, NodeId player, Arrival arrival, ReplyHandler on_reply);
   /// Sets a fader, with no reply. `action` is a kLevel that has passed validate_actions.

@@ -1,6 +1,8 @@
 #include "http/request_dispatcher.h"
 
 #include <boost/json/serialize.hpp>
+#include <cstring>
+#include <map>
 
 #include "api/reply_json.h"
 #include "system/clock.h"
@@ -25,6 +27,34 @@ HttpResponse make_invalid_response(const InvalidRequest& request,
       request.request_id.empty() ? nullptr : boost::json::value(request.request_id);
   return {missing_version ? 503U : 400U, serialize(json)};
 }
+
+/// Tells whether a JSON body that is not decoded yet may have a request of a console.
+class ConsoleSearch {
+ public:
+  ConsoleSearch(std::shared_ptr<const std::string> body, const std::string& default_console)
+      : body_(std::move(body)) {
+    // Unnamed requests of different connections have no order.
+    results_ = {{default_console, true}};
+    results_[""] = false;
+  }
+
+  bool operator()(const std::string& console) {
+    if (const auto found = results_.find(console); found != results_.end()) return found->second;
+    if (results_.size() >= kMaxResultCount) return true;
+    const auto quoted = '"' + console + '"';
+    // An escape sequence can spell any name.
+    return results_[console] =
+               body_->find('\\') != std::string::npos ||
+               ::memmem(body_->data(), body_->size(), quoted.data(), quoted.size()) != nullptr;
+  }
+
+ private:
+  /// Each search reads the whole body on the control thread.
+  static constexpr std::size_t kMaxResultCount = 16;
+
+  std::shared_ptr<const std::string> body_;
+  std::map<std::string, bool> results_;
+};
 
 }  // namespace
 
@@ -152,22 +182,33 @@ void RequestDispatcher::decode_large_body(const Route& route, std::string body,
                                            "Too many large bodies await decoding. Retry later."));
   }
   hub_.reload_media_names();
+  const auto text = std::make_shared<const std::string>(std::move(body));
+  const auto defaults = make_defaults(route, caller);
+  hub_.begin_deferred_input(ConsoleSearch(text, defaults.console));
   large_body_thread_.post_computation(
-      [&route, body = std::move(body), names = hub_.get_names(),
-       defaults = make_defaults(route, caller)] {
-        return JsonParser().parse_document(body).map(
+      [&route, text, names = hub_.get_names(), defaults] {
+        return JsonParser().parse_document(*text).map(
             [&](JsonElement json) { return decode_batch(route, json, names, defaults); });
       },
       [this, &route, show = hub_.get_show(), caller,
        responder = std::move(responder)](Result<RequestBatch> batch) {
-        if (batch) return submit_batch(route, std::move(*batch), show, caller, responder);
-        responder(make_refusal_response(400, "invalid_json", batch.error().message));
+        hub_.finish_deferred_input([&] {
+          if (batch) return submit_batch(route, std::move(*batch), show, caller, responder);
+          responder(make_refusal_response(400, "invalid_json", batch.error().message));
+        });
       });
 }
 
 RequestDefaults RequestDispatcher::make_defaults(const Route& route, const Caller& caller) {
-  if (route.endpoint != Endpoint::kVerb && route.endpoint != Endpoint::kTransport) return {};
-  return {hub_.generate_request_id("http"), caller.address};
+  if (route.endpoint == Endpoint::kVerb || route.endpoint == Endpoint::kTransport)
+    return {hub_.generate_request_id("http"), caller.address};
+  // Other unnamed requests count toward the rate limit of their connection, but a group must
+  // recognise every request of a member.
+  const bool is_grouped =
+      std::ranges::any_of(hub_.get_show()->console_groups, [&](const ConsoleGroup& group) {
+        return std::ranges::count(group.consoles, caller.address) > 0;
+      });
+  return {.console = is_grouped ? caller.address : ""};
 }
 
 void RequestDispatcher::submit_batch(const Route& route, RequestBatch batch,

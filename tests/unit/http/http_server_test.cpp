@@ -188,6 +188,21 @@ TEST_F(HttpServerTest, GivesEachGoWithoutABodyItsOwnIdAndTheClientAddress) {
   EXPECT_EQ(connection.read_response().body.at("request_id").as_string(), request.request_id);
 }
 
+TEST_F(HttpServerTest, GivesEveryCommandOfAGroupedAddressThatConsole) {
+  auto connection = open_connection();
+  server->deliver_show(
+      std::make_shared<const Show>(Show{.console_groups = {{"desks", {"127.0.0.1", "backup"}}}}));
+  connection.send_bytes(format_post("{}", "/v1/go"));
+  acknowledge_attempts(1);
+  connection.send_bytes(
+      format_post(R"({"request_id": "a"})", "/v1/stop") +
+      format_post(R"({"request_id": "b", "operations": [{"verb": "pause"}]})", "/v1/transport") +
+      format_post(R"({"request_id": "c", "actions": [
+                     {"type": "stop", "surfaces": "all", "layer": 0}]})"));
+  for (const auto& attempt : acknowledge_attempts(3))
+    EXPECT_EQ(attempt.request.to_request().console, "127.0.0.1");
+}
+
 TEST_F(HttpServerTest, ResolvesTheSurfaceGroupsOfTheLoadedShow) {
   auto connection = open_connection();
   const auto request =

@@ -38,10 +38,12 @@ class DispatchTest : public testing::Test {
   bool staged = false;
   HttpResponse response;
   ControlInput input;
-  ControlHub hub{
-      rig,
-      NodeId(0),
-      {[] {}, [this] { return std::vector<StagedMedia>(staged ? 1 : 0, {kVersion, assets}); }}};
+  ControlHub hub{rig,
+                 NodeId(0),
+                 {[] {},
+                  [this] {
+                    return std::vector<StagedMedia>(staged ? 1 : 0, {kVersion, assets});
+                  }}};
   DocumentService documents{hub, {}};
   RequestDispatcher dispatcher{hub, documents};
 };
@@ -57,6 +59,38 @@ TEST_F(DispatchTest, BuildsTheSwitchOnceTheManifestIsStaged) {
           kVersion, {0, 10, 600, 600, 90}, rig.get_all_surfaces(), hash_asset_names(assets)}};
   expected.protects_layers = true;
   EXPECT_TRUE(post_body(Endpoint::kMedia, kActivation) == expected);
+}
+
+TEST_F(DispatchTest, OnlyItsOwnConsoleWaitsForALargeBody) {
+  const auto dispatch_request = [&](Endpoint endpoint, std::string_view request_id,
+                                    std::string_view console, std::string_view fields) {
+    dispatcher.dispatch_text(
+        get_route(endpoint),
+        fmt::format(R"({{"request_id": "{}", "console": "{}", {}}})", request_id, console, fields),
+        {}, [](const HttpResponse&) {});
+  };
+  const auto large_cue = R"("actions": [{"type": "stop", "surfaces": "all", "layer": 0}])" +
+                         std::string(kMaxInlineBodyBytes, ' ');
+  constexpr auto kStop = R"("operations": [{"verb": "stop"}])";
+  dispatch_request(Endpoint::kCues, "first", "foh", large_cue);
+  dispatch_request(Endpoint::kTransport, "second", "foh", kStop);
+  dispatch_request(Endpoint::kCues, "third", R"(f\u006fh)", large_cue);
+  dispatch_request(Endpoint::kTransport, "panic", "foh", R"("operations": [{"verb": "panic"}])");
+  dispatch_request(Endpoint::kTransport, "fourth", "foh", kStop);
+  std::vector<std::string> request_ids;
+  const auto wait_for_requests = [&](std::size_t count) {
+    while (request_ids.size() < count && hub.get_io_context().run_one_for(10s) > 0) {
+      for (const auto& attempt : hub.take_input().attempts)
+        request_ids.push_back(attempt.request.to_request().request_id);
+    }
+    hub.get_io_context().restart();
+    return std::exchange(request_ids, {});
+  };
+  EXPECT_THAT(wait_for_requests(5),
+              testing::ElementsAre("panic", "first", "second", "third", "fourth"));
+  dispatch_request(Endpoint::kCues, "large", "foh", large_cue);
+  dispatch_request(Endpoint::kTransport, "small", "stage", kStop);
+  EXPECT_THAT(wait_for_requests(2), testing::ElementsAre("small", "large"));
 }
 
 TEST_F(DispatchTest, RejectsAMalformedVersion) {
