@@ -42,3 +42,17 @@ caused the entry. Comparing `received_frame` would cost no bytes, but a request,
 A cut-off voter can no longer repeat an old answer, because it cannot know that the performance is the same.
 No voter can tell that a connection lost an answer after it was sent, so an equal request within 10 s is
 [refused if it was answered](bugs/retry-across-performances.md). After 10 s it is a new request.
+
+## A stopped rig
+
+The age was first counted in show frames. With its markers, a rig that was stopped continues from its last tick, so an id
+that was reused 15 s later got the old answer and did not run.
+
+| Option | Result |
+| --- | --- |
+| Log the wall time of each request | Rejected by analysis: it compares the clocks of two hosts, which need not agree. |
+| Free every id in a new era | Rejected: a retry after a restart of 2 s would run twice. |
+| Each voter compares the `wall_origin` that it stored with that of the new era | Chosen: one host's clock, and no new stored field. |
+
+A voter knows only the eras since its previous run. For an older request it refuses with `ambiguous_retry`, which is never
+a wrong answer. A wall clock that is set forward during the stop ends the reservation early. `StoppedRigReuseTest` has the cases.

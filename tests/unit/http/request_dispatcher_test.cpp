@@ -38,12 +38,10 @@ class DispatchTest : public testing::Test {
   bool staged = false;
   HttpResponse response;
   ControlInput input;
-  ControlHub hub{rig,
-                 NodeId(0),
-                 {[] {},
-                  [this] {
-                    return std::vector<StagedMedia>(staged ? 1 : 0, {kVersion, assets});
-                  }}};
+  ControlHub hub{
+      rig,
+      NodeId(0),
+      {[] {}, [this] { return std::vector<StagedMedia>(staged ? 1 : 0, {kVersion, assets}); }}};
   DocumentService documents{hub, {}};
   RequestDispatcher dispatcher{hub, documents};
 };
