@@ -1,6 +1,7 @@
 """Runs the roofline, etcd and Cuelock back to back on this host, and prints one table.
 
-docs/results/comparison.md describes the method. `scripts/compare --build-only` only installs and builds.
+docs/results/comparison.md describes the method.
+`scripts/compare --build-only` only installs and builds, and `--commits` compares two commits.
 """
 
 import argparse

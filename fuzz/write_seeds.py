@@ -68,6 +68,7 @@ SEEDS = {
     "request_json": [json.dumps({"request_id": "b", **fields}).encode() for fields in REQUESTS],
     "show_file": [SHOW_FILE],
     "timecode_text": [b"00:09:59;29", b"29.97 NDF"],
+    "trace": [b"cuelock-trace 1\nFrameRecord Other\n" + bytes(48)],
     "websocket": [b"\x01\x81\0\0\0\0{\x89\x80\0\0\0\0\x80\xfe\0\x80\0\0\0\0" + b"}" * 128],
 }
 

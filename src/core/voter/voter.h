@@ -50,6 +50,8 @@ class Voter final : public Node {
   void propose_assignment(const HostAssignment& assignment);
 
   [[nodiscard]] ClusterStatus get_status() const;
+  [[nodiscard]] const Raft& get_raft() const { return raft_; }
+  [[nodiscard]] LogIndex get_last_index() const { return log_.get_last_index(); }
   [[nodiscard]] std::optional<Duration> get_clock_error() const { return clock_.get_error(); }
   [[nodiscard]] std::optional<ShowTime> get_show_time(LocalTime time) const {
     return clock_.get_show_time(time);

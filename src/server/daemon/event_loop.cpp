@@ -47,17 +47,28 @@ EventLoop::EventLoop(const LocalEndpoint& endpoint, const TerminationSignal& ter
       maintenance_(endpoint, context_.incarnation, make_waker()) {}
 
 void EventLoop::run_steps(Node& node, const std::function<void()>& poll_node) {
+  if (endpoint_.node && std::getenv(kTraceVariable) != nullptr)
+    tracer_ = std::make_unique<Tracer>(context_, node);
+  end_activity(std::nullopt);
   // No message is received between a change of the HostTable by the node and its enforcement.
   for (bool running = follow_hosts(); running;
        running = !has_ended_ && follow_hosts() && wait_for_input()) {
     context_.wall_time = read_wall_time();
-    messenger_.receive_messages(node);
+    messenger_.receive_messages(tracer_ ? *tracer_ : node);
+    end_activity(TraceEvent::kReceiving);
     if (has_probe_error_) messenger_.receive_probe_error(node);
     context_.wake_time = kDistantFuture;
     poll_node();
+    if (tracer_) {
+      tracer_->observe_outbox();
+      tracer_->observe_counts(messenger_.get_datagram_counts());
+      tracer_->end_activity(TraceEvent::kComputing);
+    }
     messenger_.send_messages();
     log_events();
   }
+  if (tracer_)
+    std::exchange(tracer_, {})->write_trace(endpoint_.config.get_node(context_.id).data_directory);
 }
 
 bool EventLoop::handle_host_datagram(std::string_view datagram) {
@@ -105,10 +116,12 @@ bool EventLoop::wait_for_input() {
   // Deferred messages leave while there is nothing else to do.
   for (bool sending = true; sending;) {
     sending = messenger_.send_deferred();
+    end_activity(TraceEvent::kSending);
     const auto remaining = get_kernel_timeout(context_.wake_time);
     const auto timeout = to_timespec(sending ? Duration() : remaining);
     const int result = ::ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
     if (errno != EINTR) check_system_call(result, "ppoll");
+    end_activity(std::nullopt);
     sending = sending && result == 0 && remaining > Duration();
   }
   if (descriptors[1].revents != 0) notifier_.consume_notifications();

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "daemon/messenger.h"
+#include "daemon/tracer.h"
 #include "maintenance/maintenance_server.h"
 #include "system/notifier.h"
 
@@ -15,6 +16,8 @@ class EventLoop {
 
   [[nodiscard]] NodeContext& get_context() { return context_; }
   [[nodiscard]] MaintenanceServer& get_maintenance() { return maintenance_; }
+  /// Null unless `run_steps` is running with tracing enabled.
+  [[nodiscard]] Tracer* get_tracer() { return tracer_.get(); }
   [[nodiscard]] ClusterStatus add_datagram_counts(ClusterStatus status) const {
     status.datagram_counts = messenger_.get_datagram_counts();
     return status;
@@ -38,11 +41,15 @@ class EventLoop {
   /// Returns false on a termination signal or a restart request.
   bool wait_for_input();
   void log_events();
+  void end_activity(std::optional<TraceEvent> activity) {
+    if (tracer_) tracer_->end_activity(activity);
+  }
 
   const LocalEndpoint& endpoint_;
   const TerminationSignal& termination_;
   NodeContext context_;
   Messenger messenger_;
+  std::unique_ptr<Tracer> tracer_;
   Notifier notifier_;
   bool has_probe_error_ = false;
   bool has_ended_ = false;

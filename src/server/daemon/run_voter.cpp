@@ -100,6 +100,8 @@ void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& l
     serve_maintenance(loop.get_maintenance(), voter);
     sync_monitor.observe_disk();
     voter.poll();
+    if (auto* tracer = loop.get_tracer(); tracer != nullptr && voter.get_raft().is_leader())
+      tracer->observe_leader(voter.get_last_index(), voter.get_raft().get_commit_index());
     sync_monitor.observe_disk();
     if (voter.has_failed()) throw std::runtime_error(disk.get_failure_message());
     name_reporter.report_changes(voter, hub, *name_loader);

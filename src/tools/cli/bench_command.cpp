@@ -2,9 +2,12 @@
 
 #include "benchmark/harness/network_cut.h"
 #include "benchmark/harness/run_benchmark.h"
+#include "benchmark/results/phase_table.h"
 #include "benchmark/scenarios/scenarios.h"
 #include "cli/benchmark_options.h"
 #include "cli/commands.h"
+#include "config/cluster_file.h"
+#include "daemon/tracer.h"
 
 namespace cuelock {
 namespace {
@@ -23,6 +26,8 @@ struct BenchArguments {
   BenchmarkOptions benchmark;
   std::vector<std::string> scenario_names;
   bool json = false;
+  bool prints_phases = false;
+  std::filesystem::path trace_directory;
 };
 
 struct ScenarioOutcome {
@@ -30,6 +35,7 @@ struct ScenarioOutcome {
   /// "pass", "degraded", "fail", or "error" if the run was aborted and has no figures.
   std::string_view result;
   std::vector<Figure> figures;
+  std::string phase_table;
 };
 
 BenchmarkOptions apply_scenario(const Scenario& scenario, BenchmarkOptions options) {
@@ -53,15 +59,25 @@ Result<> validate_scenario(const Scenario& scenario, const BenchmarkOptions& opt
 }
 
 Result<ScenarioOutcome> run_scenario(const Scenario& scenario, const BenchmarkOptions& options,
-                                     const TerminationSignal& termination) {
+                                     bool prints_phases, const TerminationSignal& termination) {
   ProgressDisplay progress(stderr);
   progress.print_text(fmt::format("{}: {}", scenario.name, scenario.description));
+  std::string phase_table;
+  const auto run_script = [&](Benchmark& benchmark) {
+    auto result = scenario.run_script(benchmark);
+    if (prints_phases) {
+      const auto table = read_phase_table(benchmark.get_config());
+      phase_table =
+          fmt::format("Phases of {}\n{}\n", scenario.name, table ? *table : table.error().message);
+    }
+    return result;
+  };
   try {
-    const auto result = run_benchmark(options, termination, progress, scenario.run_script);
+    const auto result = run_benchmark(options, termination, progress, run_script);
     if (!result) return tl::unexpected(result.error());
     const auto result_name = classify_result(*result, scenario.injects_faults);
     progress.print_text(fmt::format("\n{}\n", format_summary(*result, result_name)));
-    return ScenarioOutcome{scenario.name, result_name, list_figures(*result)};
+    return ScenarioOutcome{scenario.name, result_name, list_figures(*result), phase_table};
   } catch (const std::runtime_error& error) {
     progress.print_text(fmt::format("{} was aborted: {}\n", scenario.name, error.what()));
     return ScenarioOutcome{scenario.name, "error"};
@@ -71,7 +87,7 @@ Result<ScenarioOutcome> run_scenario(const Scenario& scenario, const BenchmarkOp
 /// Boost.JSON would print 99.5 as 9.95E1. All names are identifiers, which need no escaping.
 void print_outcomes_json(const std::vector<ScenarioOutcome>& outcomes, std::uint64_t seed) {
   std::vector<std::string> scenarios;
-  for (const auto& [name, result, figures] : outcomes) {
+  for (const auto& [name, result, figures, phase_table] : outcomes) {
     auto members = fmt::format(R"("result":"{}")", result);
     for (const auto& [key, value] : figures) members += fmt::format(R"(,"{}":{})", key, value);
     scenarios.push_back(fmt::format(R"("{}":{{{}}})", name, members));
@@ -79,7 +95,19 @@ void print_outcomes_json(const std::vector<ScenarioOutcome>& outcomes, std::uint
   fmt::print("{{\"seed\":{},\"scenarios\":{{{}}}}}\n", seed, fmt::join(scenarios, ","));
 }
 
+Result<ExitStatus> print_recorded_phases(const std::filesystem::path& directory) {
+  return load_cluster_config(directory).and_then(read_phase_table).map([](const auto& table) {
+    fmt::print("{}", table);
+    return ExitStatus::kSuccess;
+  });
+}
+
 Result<ExitStatus> run_bench(BenchArguments arguments) {
+  if (!arguments.trace_directory.empty()) return print_recorded_phases(arguments.trace_directory);
+  if (arguments.prints_phases && arguments.benchmark.uses_running_rig())
+    return make_error("--phases cannot stop the nodes of --cluster; use --phases-from afterwards");
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread exists yet.
+  if (arguments.prints_phases) ::setenv(kTraceVariable, "1", 1);
   const auto cue_count =
       arguments.benchmark.burst_count.value_or(0) * arguments.benchmark.burst_size;
   if (cue_count > kMaxCueCount) {
@@ -108,16 +136,18 @@ Result<ExitStatus> run_bench(BenchArguments arguments) {
   std::vector<ScenarioOutcome> outcomes;
   auto status = ExitStatus::kSuccess;
   for (const auto& scenario : *scenarios) {
-    const auto outcome =
-        run_scenario(scenario, apply_scenario(scenario, arguments.benchmark), termination);
+    const auto outcome = run_scenario(scenario, apply_scenario(scenario, arguments.benchmark),
+                                      arguments.prints_phases, termination);
     if (!outcome) return tl::unexpected(outcome.error());
     if (outcome->result == "fail" || outcome->result == "error") status = ExitStatus::kFailure;
     outcomes.push_back(*outcome);
   }
+  for (const auto& outcome : outcomes)
+    fmt::print(arguments.json ? stderr : stdout, "{}", outcome.phase_table);
   if (arguments.json) {
     print_outcomes_json(outcomes, arguments.benchmark.seed);
   } else {
-    for (const auto& [name, result, figures] : outcomes) {
+    for (const auto& [name, result, figures, phase_table] : outcomes) {
       fmt::print("{} result={}{}\n", name, result, format_figures(figures));
     }
   }
@@ -186,6 +216,12 @@ void add_bench_command(CLI::App& program) {
       .add_option("--rate", benchmark.cue_rate,
                   "Cues per second in stream, slow_surface, sustained_rate and console_flood")
       ->check(CLI::Range(std::int64_t{1}, kMaxCueRate));
+  command.add_flag("--phases", arguments->prints_phases,
+                   "Trace the nodes and print where the time of a cue goes");
+  command
+      .add_option("--phases-from", arguments->trace_directory,
+                  "Only print that table, from the traces and the recording in this directory")
+      ->type_name("DIR");
   add_benchmark_options(command, benchmark);
   // CUELOCK_CLUSTER must not turn a local benchmark into load on a rig.
   CLI::Option* rig_option =

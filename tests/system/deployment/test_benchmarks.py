@@ -1,6 +1,7 @@
 """The fault and load scenarios of `cuelock bench` at small sizes: outcomes, not timings."""
 
 import json
+import re
 import subprocess
 
 import pytest
@@ -49,8 +50,20 @@ def test_load_scenario_reports_the_cue_path(cluster_directory, scenario, cue_cou
     assert figures["cues"] == cue_count
     assert figures["ran_per_s"] > 0
     assert figures["sink_in"] > 1 and figures["sink_out"] > 0
+    assert not list(cluster_directory.rglob("trace"))
     if scenario == "slow_surface":
         assert figures["defects"] > figures["blanks"]
+
+
+def test_phases_are_ordered_despite_clock_offsets(cluster_directory):
+    options = ["--surfaces", 2, "--bursts", 20, "--clock-offsets", "--keep", cluster_directory]
+    output = run_cuelock("bench", "single_cue", "--phases", *options).stdout
+    phases = ["Stamped", "Committed", "Released", "Acknowledged"]
+    medians = [float(re.search(rf"^{phase} +(\S+)", output, re.MULTILINE)[1]) for phase in phases]
+    # Each node's estimate of the show time has an error.
+    assert all(earlier < later + 1 for earlier, later in zip([0, *medians], medians)), output
+    table = run_cuelock("bench", "--phases-from", cluster_directory / "single_cue").stdout
+    assert "FrameRecord" in table and table in output
 
 
 def test_sustained_rate_sends_rate_times_duration(cluster_directory, media_parent):

@@ -9,7 +9,6 @@
 namespace cuelock {
 namespace {
 
-constexpr LoadPattern kWarmUpLoad{.burst_count = 30, .burst_interval = 10ms};
 constexpr Duration kMaxClockOffset = 1000h;
 
 std::vector<Duration> draw_clock_offsets(const Rig& rig, const BenchmarkOptions& options) {

@@ -39,6 +39,9 @@ struct LoadPattern {
   std::size_t array_count = 1;
 };
 
+/// Precedes every scenario, and is not measured.
+inline constexpr LoadPattern kWarmUpLoad{.burst_count = 30, .burst_interval = 10ms};
+
 /// `count` equidistant offsets from 0 whose phases divide `period` into `count` equal parts. Their
 /// distance is the smallest one of at least `min_interval` with that property. A cue's time budget
 /// depends on its tick phase, so an interval that is a multiple of `period` would bias the results.
