@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "maintenance/messages.h"
-#include "wire/secure_channel.h"
 
 namespace cuelock {
 namespace {
@@ -25,11 +24,12 @@ std::string compute_tag(const ClusterKey& key, std::string_view content) {
 
 }  // namespace
 
-std::string seal_host_datagram(const ClusterKey& key, const HostDatagram& content) {
+std::string seal_host_datagram(const ClusterKey& key, const HostDatagram& content,
+                               std::size_t probe_bytes) {
   std::string datagram;
   if (const auto* probe = std::get_if<LinkProbe>(&content)) {
     datagram.append(kProbePrefix).append(reinterpret_cast<const char*>(probe), sizeof *probe);
-    datagram.resize(kMaxDatagramBytes - kTagBytes);
+    datagram.resize(probe_bytes - kTagBytes);
   } else {
     datagram.append(kAssignmentPrefix)
         .append(encode_maintenance_message(std::get<HostAssignment>(content)));
@@ -40,7 +40,8 @@ std::string seal_host_datagram(const ClusterKey& key, const HostDatagram& conten
 std::optional<HostDatagram> open_host_datagram(const ClusterKey& key, std::string_view datagram) {
   if (datagram.size() < kTagBytes || datagram.size() > kMaxDatagramBytes) return std::nullopt;
   const auto content = datagram.substr(0, datagram.size() - kTagBytes);
-  const bool is_probe = content.starts_with(kProbePrefix) && datagram.size() == kMaxDatagramBytes;
+  const bool is_probe = content.starts_with(kProbePrefix) &&
+                        content.size() >= kProbePrefix.size() + sizeof(LinkProbe);
   if (!is_probe && !content.starts_with(kAssignmentPrefix)) return std::nullopt;
   if (sodium_memcmp(compute_tag(key, content).data(), &datagram[content.size()], kTagBytes) != 0) {
     return std::nullopt;

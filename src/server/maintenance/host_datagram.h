@@ -9,6 +9,7 @@
 #include <variant>
 
 #include "config/cluster_config.h"
+#include "wire/secure_channel.h"
 
 namespace cuelock {
 
@@ -21,8 +22,10 @@ struct LinkProbe {
 /// Only a committed HostAssignment is ever sent.
 using HostDatagram = std::variant<HostAssignment, LinkProbe>;
 
-/// A probe is padded to the largest cluster datagram, so that it also tests the MTU.
-[[nodiscard]] std::string seal_host_datagram(const ClusterKey& key, const HostDatagram& content);
+/// A probe is padded to `probe_bytes`: by default the largest cluster datagram, which tests the
+/// MTU.
+[[nodiscard]] std::string seal_host_datagram(const ClusterKey& key, const HostDatagram& content,
+                                             std::size_t probe_bytes = kMaxDatagramBytes);
 /// Unset for any other datagram, and for one with another key.
 [[nodiscard]] std::optional<HostDatagram> open_host_datagram(const ClusterKey& key,
                                                              std::string_view datagram);

@@ -11,4 +11,9 @@ namespace cuelock {
 [[nodiscard]] std::vector<LinkMeasurement> measure_links(const LocalEndpoint& endpoint,
                                                          const HostTable& hosts, UdpSocket& socket);
 
+/// For two seconds, a sink probes one player of each of its surfaces four times per tick. With the
+/// replies, that is the bound of its traffic: 8 packets per surface and tick.
+[[nodiscard]] LoadedLinks measure_loaded_links(const LocalEndpoint& endpoint,
+                                               const HostTable& hosts);
+
 }  // namespace cuelock

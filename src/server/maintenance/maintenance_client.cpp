@@ -121,6 +121,10 @@ Result<TlsInspection> MaintenanceClient::inspect_tls() const {
   return request_message<TlsInspection>(MaintenanceVerb::kInspectTls);
 }
 
+Result<LoadedLinks> MaintenanceClient::measure_loaded_links() const {
+  return request_message<LoadedLinks>(MaintenanceVerb::kMeasureLoad);
+}
+
 Result<ClockReading> MaintenanceClient::read_clock() const {
   const auto exchange_readings = [](SecureStream& stream) -> Result<ClockReading> {
     std::vector<ClockReading> readings;

@@ -29,6 +29,7 @@ class MaintenanceClient {
   [[nodiscard]] Result<EndpointState> get_state() const;
   [[nodiscard]] Result<HostInspection> inspect_host() const;
   [[nodiscard]] Result<TlsInspection> inspect_tls() const;
+  [[nodiscard]] Result<LoadedLinks> measure_loaded_links() const;
   /// Of several readings, the one with the shortest round trip.
   [[nodiscard]] Result<ClockReading> read_clock() const;
   /// These return the state from before the request.

@@ -1,6 +1,7 @@
 #include "maintenance/maintenance_server.h"
 
 #include "maintenance/host_inspection.h"
+#include "maintenance/link_measurement.h"
 #include "maintenance/log_transfer.h"
 #include "system/clock.h"
 
@@ -54,6 +55,9 @@ void MaintenanceServer::serve_connection(Connection connection, const StopSignal
     hold_restart_lock(stream);
   } else if (request->verb == MaintenanceVerb::kReadClock) {
     send_clock_readings(stream);
+  } else if (request->verb == MaintenanceVerb::kMeasureLoad) {
+    stream.send_message(
+        encode_maintenance_message(measure_loaded_links(endpoint_, announcer_.get_hosts())));
   } else {
     std::vector<std::string> spare_names;
     for (const NodeConfig& spare : endpoint_.config.spares) spare_names.push_back(spare.name);

@@ -12,7 +12,7 @@ namespace cuelock {
 
 // NOLINTBEGIN(readability-identifier-naming): the macros declare Boost's names.
 BOOST_DESCRIBE_ENUM(MaintenanceVerb, kGetState, kInspect, kAssign, kRestart, kCollect, kInspectTls,
-                    kLockRestarts, kReadClock)
+                    kLockRestarts, kReadClock, kMeasureLoad)
 BOOST_DESCRIBE_STRUCT(NodeId, (), (value))
 BOOST_DESCRIBE_STRUCT(Incarnation, (), (value))
 BOOST_DESCRIBE_STRUCT(HostAssignment, (), (node, generation, spare))
@@ -20,6 +20,7 @@ BOOST_DESCRIBE_STRUCT(MaintenanceRequest, (), (verb, endpoint, assignment))
 BOOST_DESCRIBE_STRUCT(EndpointState, (),
                       (node, incarnation, assignments, program_version, spare_names))
 BOOST_DESCRIBE_STRUCT(LinkMeasurement, (), (peer, sent_count, lost_count, min_round_trip_us))
+BOOST_DESCRIBE_STRUCT(LoadedLinks, (), (sent_count, lost_count, fan_out, median_round_trip_us))
 BOOST_DESCRIBE_STRUCT(HostInspection, (),
                       (program_version, settings_hash, control_hash, token_hash,
                        has_real_time_priority, receive_buffer_bytes, send_buffer_bytes,
@@ -60,6 +61,7 @@ template std::string encode_maintenance_message(const std::int64_t&);
 template std::string encode_maintenance_message(const MaintenanceRequest&);
 template std::string encode_maintenance_message(const EndpointState&);
 template std::string encode_maintenance_message(const HostInspection&);
+template std::string encode_maintenance_message(const LoadedLinks&);
 template std::string encode_maintenance_message(const TlsInspection&);
 template std::string encode_maintenance_message(const HostAssignment&);
 template Result<bool> decode_maintenance_message(std::string_view);
@@ -67,6 +69,7 @@ template Result<std::int64_t> decode_maintenance_message(std::string_view);
 template Result<MaintenanceRequest> decode_maintenance_message(std::string_view);
 template Result<EndpointState> decode_maintenance_message(std::string_view);
 template Result<HostInspection> decode_maintenance_message(std::string_view);
+template Result<LoadedLinks> decode_maintenance_message(std::string_view);
 template Result<TlsInspection> decode_maintenance_message(std::string_view);
 template Result<HostAssignment> decode_maintenance_message(std::string_view);
 

@@ -30,6 +30,7 @@ enum class MaintenanceVerb : std::uint8_t {
   /// The endpoint answers each of kClockReadingCount empty messages with its CLOCK_MONOTONIC, an
   /// integer of nanoseconds.
   kReadClock,
+  kMeasureLoad,  ///< For a sink. The reply is a LoadedLinks.
 };
 
 inline constexpr int kClockReadingCount = 32;
@@ -60,6 +61,16 @@ struct LinkMeasurement {
   std::int64_t sent_count = 0;
   std::int64_t lost_count = 0;
   std::int64_t min_round_trip_us = 0;
+};
+
+/// The links between a sink and its players, while they carry the packets of the heaviest show.
+struct LoadedLinks {
+  /// These omit the players that answered no probe.
+  std::int64_t sent_count = 0;
+  std::int64_t lost_count = 0;
+  /// The sink sends to this many players at once, and counts from the start of that.
+  std::int64_t fan_out = 0;
+  std::int64_t median_round_trip_us = 0;
 };
 
 struct HostInspection {

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "cli/commands.h"
 #include "deploy/preflight.h"
 #include "maintenance/maintenance_client.h"
@@ -9,11 +11,18 @@ namespace {
 
 struct PreflightArguments {
   std::filesystem::path directory;
+  bool load = false;
   bool drill = false;
   bool json = false;
 };
 
 using Findings = std::vector<PreflightFinding>;
+/// The checks that have run.
+using CheckResults = std::map<PreflightCheck, Findings>;
+
+std::string_view get_check_name(PreflightCheck check) {
+  return kPreflightCheckNames.at(static_cast<std::size_t>(check));
+}
 
 bool has_passed(const Findings& findings) {
   return std::ranges::count(findings, Severity::kFailure, &PreflightFinding::severity) == 0;
@@ -24,28 +33,26 @@ std::string_view get_verdict(const Findings& findings) {
   return has_passed(findings) ? "warning" : "failed";
 }
 
-void print_checks_json(const std::vector<Findings>& checks, bool passed) {
+void print_checks_json(const CheckResults& checks, bool passed) {
   boost::json::array array;
-  for (const Findings& findings : checks) {
+  for (const auto& [check, findings] : checks) {
     boost::json::array encoded;
-    for (const auto& [check, subject, problem, fix, severity] : findings) {
+    for (const auto& [same_check, subject, problem, fix, severity] : findings) {
       encoded.push_back(
           boost::json::object{{"severity", severity == Severity::kFailure ? "failure" : "warning"},
                               {"subject", subject},
                               {"problem", problem},
                               {"fix", fix}});
     }
-    array.push_back(boost::json::object{{"name", kPreflightCheckNames.at(array.size())},
-                                        {"status", get_verdict(findings)},
-                                        {"findings", encoded}});
+    array.push_back(boost::json::object{
+        {"name", get_check_name(check)}, {"status", get_verdict(findings)}, {"findings", encoded}});
   }
   print_json(boost::json::object{{"passed", passed}, {"checks", array}});
 }
 
-void print_checks_text(const std::vector<Findings>& checks, bool passed) {
-  for (std::size_t index = 0; index < checks.size(); ++index) {
-    const Findings& findings = checks[index];
-    fmt::print("{:11} {}\n", kPreflightCheckNames.at(index), get_verdict(findings));
+void print_checks_text(const CheckResults& checks, bool passed) {
+  for (const auto& [check, findings] : checks) {
+    fmt::print("{:11} {}\n", get_check_name(check), get_verdict(findings));
     std::map<std::string, std::map<std::string, std::vector<std::string>>> subjects_by_fix;
     for (const auto& finding : findings) {
       subjects_by_fix[finding.fix][finding.problem].push_back(finding.subject);
@@ -64,13 +71,16 @@ Result<ExitStatus> run_preflight(const PreflightArguments& arguments) {
   const auto config = load_current_config(arguments.directory);
   if (!config) return tl::unexpected(config.error());
   const RigObservation observation = observe_rig(*config);
-  std::vector<Findings> checks(static_cast<std::size_t>(PreflightCheck::kDrill));
+  CheckResults checks;
+  for (int index = 0; index < static_cast<int>(PreflightCheck::kLoad); ++index)
+    checks[static_cast<PreflightCheck>(index)] = {};
   for (const PreflightFinding& finding : evaluate_rig(*config, observation)) {
-    checks.at(static_cast<std::size_t>(finding.check)).push_back(finding);
+    checks.at(finding.check).push_back(finding);
   }
-  checks.at(static_cast<std::size_t>(PreflightCheck::kTls)) = check_tls(*config, observation);
-  if (arguments.drill) checks.push_back(run_drill(*config));
-  const bool passed = std::ranges::all_of(checks, has_passed);
+  checks.at(PreflightCheck::kTls) = check_tls(*config, observation);
+  if (arguments.load) checks[PreflightCheck::kLoad] = run_load_test(*config);
+  if (arguments.drill) checks[PreflightCheck::kDrill] = run_drill(*config);
+  const bool passed = std::ranges::all_of(checks | std::views::values, has_passed);
   (arguments.json ? print_checks_json : print_checks_text)(checks, passed);
   return to_exit_status(passed);
 }
@@ -83,6 +93,8 @@ void add_preflight_command(CLI::App& program) {
       add_command(program, "preflight", "Check every host of a running cluster before a show",
                   [arguments] { return run_preflight(*arguments); });
   add_cluster_option(command, arguments->directory);
+  command.add_flag("--load", arguments->load,
+                   "Also load the network as the heaviest show would, for 2 s");
   command.add_flag("--drill", arguments->drill, "Also take over every surface, and return it");
   add_json_flag(command, arguments->json);
 }

@@ -91,6 +91,21 @@ std::vector<PreflightFinding> check_tls(const ClusterConfig& config,
   return findings;
 }
 
+std::vector<PreflightFinding> run_load_test(const ClusterConfig& config) {
+  std::vector<PreflightFinding> findings;
+  for (const NodeId sink : config.rig.list_sinks()) {
+    const auto links = MaintenanceClient::create_for_node(config, sink).measure_loaded_links();
+    const auto problem = links ? evaluate_loaded_links(*links) : links.error().message;
+    if (!problem) continue;
+    findings.push_back(
+        {PreflightCheck::kLoad, config.rig.get_node_name(sink), *problem,
+         fmt::format("Give the sink a host and a network with a round trip of at most {} us, and "
+                     "at most {} us per packet.",
+                     kMaxRoundTripUs, kMaxPacketUs)});
+  }
+  return findings;
+}
+
 std::vector<PreflightFinding> run_drill(const ClusterConfig& config) {
   const Rig& rig = config.rig;
   const ClusterClient client(config);

@@ -23,13 +23,19 @@ enum class PreflightCheck : std::uint8_t {
   kRedundancy,
   kInputs,
   kShow,
+  // These two run only on request.
+  kLoad,
   kDrill,
 };
 
 /// Indexed by PreflightCheck.
-inline constexpr std::array<std::string_view, 14> kPreflightCheckNames{
-    "hosts",     "versions",   "secrets", "tls",        "scheduling", "clocks", "links",
-    "sync_time", "disk_space", "media",   "redundancy", "inputs",     "show",   "drill"};
+inline constexpr std::array<std::string_view, 15> kPreflightCheckNames{
+    "hosts",      "versions", "secrets",    "tls",    "scheduling", "clocks", "links", "sync_time",
+    "disk_space", "media",    "redundancy", "inputs", "show",       "load",   "drill"};
+
+/// The promises hold on a network with this round trip and this time of a host per packet.
+inline constexpr std::int64_t kMaxRoundTripUs = 3000;
+inline constexpr std::int64_t kMaxPacketUs = 20;
 
 enum class Severity : std::uint8_t { kWarning, kFailure };
 
@@ -67,6 +73,11 @@ struct RigObservation {
 /// Checks the voters, the sink and the spares that answered in `observation`.
 [[nodiscard]] std::vector<PreflightFinding> check_tls(const ClusterConfig& config,
                                                       const RigObservation& observation);
+
+/// Loads the links of each sink with the packets of the heaviest show.
+[[nodiscard]] std::vector<PreflightFinding> run_load_test(const ClusterConfig& config);
+/// The problem that `links` shows, if any.
+[[nodiscard]] std::optional<std::string> evaluate_loaded_links(const LoadedLinks& links);
 
 /// Puts the standby of each in-service surface on air, and then the original player again.
 [[nodiscard]] std::vector<PreflightFinding> run_drill(const ClusterConfig& config);

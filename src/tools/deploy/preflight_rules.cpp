@@ -16,13 +16,13 @@ using enum PreflightCheck;
 /// The sink releases a cue at least this long before players render it.
 constexpr std::int64_t kMaxClockErrorUs = 3000;
 /// A sync and a few round trips must fit the 13.7 ms that a cue has at 60 fps.
-constexpr std::int64_t kMaxRoundTripUs = 2000;
 constexpr std::int64_t kMaxSyncUs = 8000;
 constexpr std::int64_t kMinSendBufferBytes = 8 << 20;
 /// The default of net.ipv4.neigh.default.unres_qlen_bytes.
 constexpr std::int64_t kArpQueueBytes = 212'992;
 /// Three hours of frame log at 128 surfaces, or of cue log under constant bursts.
 constexpr std::int64_t kMinFreeDiskBytes = 1000 * kMegabyte;
+constexpr std::int64_t kProbesPerToleratedLoss = 1000;
 constexpr std::size_t kMaxListedPeerCount = 4;
 /// Neighbour table entries for consoles, desks and routers.
 constexpr std::int64_t kExtraNeighbourCount = 128;
@@ -199,6 +199,17 @@ struct HostRules {
 };
 
 }  // namespace
+
+std::optional<std::string> evaluate_loaded_links(const LoadedLinks& links) {
+  if (links.sent_count == 0) return "reaches no player";
+  if (links.lost_count * kProbesPerToleratedLoss > links.sent_count)
+    return fmt::format("lost {} of {} probes under load", links.lost_count, links.sent_count);
+  // The median probe waits for half of a round's probes and half of its replies.
+  const std::int64_t limit_us = kMaxRoundTripUs + (links.fan_out * kMaxPacketUs);
+  if (links.median_round_trip_us <= limit_us) return std::nullopt;
+  return fmt::format("has a median round trip of {} us to {} players at once; the limit is {}",
+                     links.median_round_trip_us, links.fan_out, limit_us);
+}
 
 std::vector<PreflightFinding> evaluate_rig(const ClusterConfig& config,
                                            const RigObservation& observation) {

@@ -5,15 +5,16 @@ import os
 import signal
 from pathlib import Path
 
-from harness import namespace
+from harness import namespace, network
 from harness.protocols import LOOPBACK_BROADCAST
 
 NEIGHBOUR_SETTINGS = Path("/proc/sys/net/ipv4/neigh")
 
 
-def list_failures(cluster, check_name):
+def list_failures(cluster, check_name, *options):
     """`cluster` must not be redundant."""
-    report = json.loads(cluster.run_command("preflight", "--json", expected_status=1).stdout)
+    result = cluster.run_command("preflight", "--json", *options, expected_status=1)
+    report = json.loads(result.stdout)
     (findings,) = [check["findings"] for check in report["checks"] if check["name"] == check_name]
     return [finding["problem"] for finding in findings if finding["severity"] == "failure"]
 
@@ -40,6 +41,17 @@ def test_missing_midi_device_fails(start_controlled_cluster):
     assert list_failures(cluster, "inputs") == [f"cannot read {path}: No such file or directory"]
     os.mkfifo(path)
     assert list_failures(cluster, "inputs") == []
+
+
+def test_loss_under_load_fails(start_controlled_cluster):
+    cluster = start_controlled_cluster()
+    (sink_host,) = cluster.get_hosts(["sink"])
+    # A load probe starts with "CUELINK1" and has 128 bytes.
+    probe_match = "udp length 136 @th,64,64 0x4355454c494e4b31"
+    with network.drop_packets([f"ip daddr {sink_host} {probe_match} numgen inc mod 10 == 0"]):
+        problems = list_failures(cluster, "load", "--load")
+    # 2 surfaces, 120 ticks and 4 rounds.
+    assert problems == ["lost 96 of 960 probes under load"]
 
 
 def test_mute_fails(start_controlled_cluster):

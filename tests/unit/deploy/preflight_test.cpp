@@ -80,7 +80,7 @@ TEST_F(Preflight, EachDefectOfAHostHasOneFinding) {
       {kClocks, [](auto& host) { host.clock_error_us.reset(); }},
       {kClocks, [](auto& host) { host.clock_error_us = 3001; }},
       {kLinks, [](auto& host) { host.links[0].lost_count = 1; }},
-      {kLinks, [](auto& host) { host.links[0].min_round_trip_us = 2001; }},
+      {kLinks, [](auto& host) { host.links[0].min_round_trip_us = 3001; }},
       {kSyncTime, [](auto& host) { host.median_sync_us = 8001; }},
       {kDiskSpace, [](auto& host) { host.free_disk_bytes = 999 * kMegabyte; }},
       {kDiskSpace, [](auto& host) { host.disk_error = "Read-only file system"; }},
@@ -159,6 +159,16 @@ TEST(PreflightInputs, FindsMscInputsThatFireAGoTwice) {
   EXPECT_EQ(find_severity(one_group), Severity::kFailure);
   inputs[0].console.clear();
   EXPECT_EQ(find_severity(one_group), Severity::kWarning);
+}
+
+TEST(LoadedLinks, PassUpToTheLimitsOfTheSupportedNetwork) {
+  const auto evaluate_links = [](std::int64_t lost_count, std::int64_t round_trip_us) {
+    return evaluate_loaded_links({23'000, lost_count, 48, round_trip_us}).value_or("");
+  };
+  EXPECT_EQ(evaluate_links(23, 3960), "");
+  EXPECT_EQ(evaluate_links(24, 100), "lost 24 of 23000 probes under load");
+  EXPECT_THAT(evaluate_links(0, 3961), testing::HasSubstr("the limit is 3960"));
+  EXPECT_EQ(evaluate_loaded_links({.fan_out = 48}), "reaches no player");
 }
 
 }  // namespace
