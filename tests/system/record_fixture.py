@@ -16,10 +16,10 @@ from pathlib import Path
 
 from harness import media, namespace
 from harness.cluster import run_cuelock
+from harness.operator_commands import stage_assets
 from harness.protocols import HOUR_FRAMES, ControlledCluster, encode_artnet, iterate_in_real_time
 from harness.timecode_sender import ARTNET_PORT
 from harness.waiting import wait_until
-from deployment.test_operator_tools import stage_assets
 
 CONTROL_TABLE = 'timecode = [{source = "main", voter = "voter-0", protocol = "artnet"}]'
 SHOW_TEXT = """version = 1

@@ -1,4 +1,4 @@
-"""The playheads and chains that docs/operating/cue-lists.md defines, computed from the show itself."""
+"""The playheads and chains that docs/operating/cue-lists.md defines, computed from the show."""
 
 import itertools
 from dataclasses import dataclass

@@ -1,4 +1,4 @@
-"""The function that docs/reference/playback.md defines, from cues and a show frame to a frame record."""
+"""The function of docs/reference/playback.md, from cues and a show frame to a frame record."""
 
 import math
 import struct

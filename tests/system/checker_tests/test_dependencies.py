@@ -1,4 +1,4 @@
-"""scripts/check-dependencies accepts the layering of docs/internals/architecture.md and nothing else."""
+"""scripts/check-dependencies accepts only the layering of docs/internals/architecture.md."""
 
 import subprocess
 from pathlib import Path

@@ -9,8 +9,8 @@ import pytest
 
 from harness import media
 from harness.cluster import Cluster
+from harness.operator_commands import request_activation, run_request, stage_assets, start_nodes
 from harness.waiting import wait_until
-from deployment.test_operator_tools import run_request, stage_assets
 
 INTRO_SHOW = """version = 1
 [[lists]]
@@ -27,11 +27,6 @@ def cluster(cluster_directory):
         yield cluster
 
 
-def start_nodes(cluster, names):
-    cluster.start_nodes(names)
-    cluster.run_command("status", "--wait", "ready")
-
-
 def load_show(cluster, text):
     path = cluster.directory / "tour.toml"
     path.write_text(text)
@@ -41,11 +36,6 @@ def load_show(cluster, text):
 def list_cue_lists(cluster):
     _, show = cluster.send_http_request("voter-0", "GET", "/v1/show")
     return [cue_list["name"] for cue_list in show["lists"]]
-
-
-def request_activation(cluster, version):
-    body = json.dumps({"request_id": "activation", "media_version": version})
-    return cluster.send_http_request("voter-0", "POST", "/v1/media", body)[1]
 
 
 def stage_without_earlier_versions(cluster):

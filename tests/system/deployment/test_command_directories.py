@@ -9,7 +9,6 @@ import socket
 import subprocess
 import uuid
 from contextlib import closing
-from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -19,10 +18,10 @@ from harness.background import start_cuelock
 from harness.cluster import BINARY, COMMAND_TIMEOUT_S, Cluster, run_cuelock
 from harness.known_bugs import assert_bug_absent, expect_known_bug
 from harness.manual import list_blocks
+from harness.operator_commands import request_activation, run_request, stage_assets, start_nodes
 from harness.replacement import wait_for_maintenance_port
+from harness.shims import build_shim
 from harness.waiting import wait_until
-from deployment.test_asset_indexes import request_activation, start_nodes
-from deployment.test_operator_tools import run_request, stage_assets
 
 ASSIGNMENT = 'version = 1\n[[nodes]]\nname = "wall-b"\ngeneration = 1\nspare = "spare-1"\n'
 
@@ -34,11 +33,8 @@ def cluster(cluster_directory):
 
 
 @pytest.fixture(scope="module")
-def shim_path(tmp_path_factory):
-    path = tmp_path_factory.mktemp("shim") / "directory_error_shim.so"
-    source_path = Path(__file__).parents[1] / "directory_error_shim.cpp"
-    subprocess.run(["g++", "-shared", "-fPIC", source_path, "-o", path], check=True)
-    return path
+def shim_path():
+    return build_shim("directory_error_shim")
 
 
 def run_unchecked(directory, *arguments, **environment):

@@ -13,6 +13,7 @@ import pytest
 from harness import media, network
 from harness.cluster import BINARY, Cluster, run_cuelock
 from harness.known_bugs import assert_bug_absent, expect_known_bug
+from harness.operator_commands import run_request, stage_assets
 from harness.replacement import (
     get_maintenance_address,
     get_refusal,
@@ -34,29 +35,6 @@ def start_cluster(cluster):
     cluster.start_nodes([*cluster.nodes, *cluster.spares])
     cluster.wait_for_redundancy()
     wait_for_maintenance_port(cluster, "spare-0")
-
-
-def stage_assets(directory, names):
-    source_directory = directory.with_name("source-" + "-".join(names))
-    source_directory.mkdir()
-    for name in names:
-        (source_directory / f"{name}.mov").write_text(name)
-    rows = "".join(f"{name}.mov,60,60\n" for name in names)
-    (source_directory / "assets.csv").write_text("file,frames,fps\n" + rows)
-    result = run_cuelock("media", "stage", source_directory, "--cluster", directory, "--json")
-    return json.loads(result.stdout)["version"]
-
-
-def run_request(cluster, *arguments):
-    """Returns the first reply that no host stall can have caused."""
-
-    def get_reply():
-        command = [BINARY, *arguments, "--json", "--cluster", cluster.directory]
-        reply = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
-        is_transient = reply.get("reason") in ("surface_dark", "too_late", "no_quorum")
-        return reply["status"] != "unconfirmed" and not is_transient and reply
-
-    return wait_until(get_reply, f"a reply to {arguments}")
 
 
 def test_version_staged_elsewhere_does_not_renumber_the_active_assets(cluster):

@@ -1,12 +1,11 @@
 """Nodes whose clocks an emulated time service slews and steps."""
 
-import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
 from harness import recording
+from harness.shims import build_shim
 
 SECOND_NS = 10**9
 # The default maximum of chrony.
@@ -14,13 +13,8 @@ SLEW_PPM = 83_333
 
 
 @pytest.fixture(scope="module")
-def shim_path(tmp_path_factory):
-    path = tmp_path_factory.mktemp("shim") / "time_service_shim.so"
-    source_path = Path(__file__).parents[1] / "time_service_shim.cpp"
-    subprocess.run(
-        ["g++", "-std=c++20", "-O2", "-shared", "-fPIC", source_path, "-o", path], check=True
-    )
-    return path
+def shim_path():
+    return build_shim("time_service_shim")
 
 
 class TimeService:

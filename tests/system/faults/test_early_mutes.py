@@ -5,8 +5,7 @@ import time
 import pytest
 
 from harness import faults
-from faults.test_inherited_mutes import COMMAND_INTERVAL_S
-from faults.test_missed_mutes import erase_sink_disk, record_command
+from harness.sink_commands import COMMAND_INTERVAL_S, erase_sink_disk, record_command
 
 # Time for a starting sink to reach the connected voters before its first frame.
 VOTER_CONTACT_S = 0.3

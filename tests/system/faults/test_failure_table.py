@@ -1,4 +1,4 @@
-"""Rows of docs/operating/failures.md that need an operator's action or the loss of several nodes."""
+"""Rows of docs/operating/failures.md that need an operator or the loss of several nodes."""
 
 from harness import faults
 from harness.media import list_alarm_codes

@@ -2,19 +2,21 @@
 
 import signal
 import time
-import tomllib
 from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
+import tomllib
 
 from harness import faults, network
 from harness.cluster import OBSERVER_HOST, Cluster
 from harness.replacement import replace_node, wait_for_maintenance_port
-from faults.test_stalled_mutes import acknowledge_command, restart_nodes, wait_for_old_commands
-
-# Exceeds the 50 ms within which two commands have no defined order.
-COMMAND_INTERVAL_S = 0.1
+from harness.sink_commands import (
+    COMMAND_INTERVAL_S,
+    acknowledge_command,
+    restart_nodes,
+    wait_for_old_commands,
+)
 
 pytestmark = pytest.mark.parametrize("old_verb, verb", [("mute", "restore"), ("restore", "mute")])
 

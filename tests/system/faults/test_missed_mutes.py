@@ -4,24 +4,8 @@ import time
 
 import pytest
 
-from checker.record import SinkCommand
 from harness import faults
-from faults.test_inherited_mutes import COMMAND_INTERVAL_S
-from faults.test_stalled_mutes import acknowledge_command
-
-
-def erase_sink_disk(show):
-    """Keeps the frame logs for the checker."""
-    directory = show.cluster.directory / f"frames-{len(show.record.sink_runs)}"
-    (show.cluster.get_data_directory("sink") / "frames").rename(directory)
-    show.erased_frame_logs += sorted(directory.iterdir())
-    show.cluster.replace_data_directory("sink")
-
-
-def record_command(show, voter, verb):
-    sent_at_ns = time.monotonic_ns()
-    acknowledge_command(show.cluster, voter, verb)
-    show.record.sink_commands.append(SinkCommand(verb, {}, sent_at_ns, time.monotonic_ns(), True))
+from harness.sink_commands import COMMAND_INTERVAL_S, erase_sink_disk, record_command
 
 
 @pytest.mark.parametrize("has_marker", [True, False], ids=["marker", "no_marker"])

@@ -9,8 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from checker.record import Attempt, ListCue
 from harness import faults
 from harness.cluster import run_cuelock
+from harness.msc import GO, encode_msc
 from harness.show_generator import format_show
-from interfaces.test_msc import GO, encode_msc
 
 MSC_PORT = 6004
 GO_INTERVAL_S = 0.03

@@ -10,7 +10,7 @@ import pytest
 from harness import faults
 from harness.cluster import Cluster
 from harness.replacement import replace_node, wait_for_maintenance_port
-from faults.test_stalled_mutes import acknowledge_command, restart_nodes, wait_for_old_commands
+from harness.sink_commands import acknowledge_command, restart_nodes, wait_for_old_commands
 
 
 @pytest.mark.parametrize("name", ["sink", "voter-1"])

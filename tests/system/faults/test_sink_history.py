@@ -15,10 +15,9 @@ from harness.catch_up import (
 from harness.cluster import run_cuelock
 from harness.protocols import HOUR_FRAMES
 from harness.show_generator import TIMECODE_RATE
+from harness.timecode import encode_mtc, start_load_with_readers
 from harness.timecode_sender import TimecodeSender
 from harness.waiting import wait_until
-from interfaces.test_timecode import encode_mtc
-from faults.test_timecode_faults import start_load_with_readers
 
 STREAM_FRAME_COUNT = 600 * TIMECODE_RATE
 # The state of the sink's cue log, and whether its marker, the voters or both are lost too.

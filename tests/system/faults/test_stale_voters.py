@@ -7,8 +7,8 @@ from contextlib import ExitStack, closing
 
 from harness import network
 from harness.console import Console
+from harness.msc import GO, encode_msc
 from harness.protocols import list_cue_numbers
-from interfaces.test_msc import GO, encode_msc
 
 # Exceeds the 500 ms in which the GOs of a console group match.
 PAUSE_DURATION_S = 0.8

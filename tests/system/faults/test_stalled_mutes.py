@@ -10,10 +10,11 @@ import pytest
 from harness import faults
 from harness.pipelining import PIPELINE_TYPES, HttpPipeline
 from harness.protocols import add_length_prefix, encode_osc
-from harness.waiting import wait_until
-from interfaces.test_stalled_inputs import connect_osc_tcp
+from harness.sink_commands import acknowledge_command, restart_nodes, wait_for_old_commands
+from harness.stalled_inputs import connect_osc_tcp
 
-# Exceeds the 50 ms of "Mute" in docs/operating/cue-lists.md. A panic mutes 100 ms after its arrival.
+# Exceeds the 50 ms of "Mute" in docs/operating/cue-lists.md.
+# A panic mutes 100 ms after its arrival.
 COMMAND_AGES_S = {"mute": 0.07, "panic": 0.17}
 REBOOT_COMMAND_AGE_S = 0.2
 REBOOT_OUTAGE_S = 0.6
@@ -21,28 +22,8 @@ REBOOT_OUTAGE_S = 0.6
 LONG_STALL_S = 0.5
 
 
-def restart_nodes(cluster, names, has_markers=True):
-    cluster.end_nodes(names, signal.SIGKILL)
-    if not has_markers:
-        cluster.delete_markers(set(names) - set(cluster.players))
-    cluster.start_nodes(names)
-
-
-def acknowledge_command(cluster, name, command):
-    cluster.get_status(name)
-    wait_until(
-        lambda: cluster.send_http_request(name, "POST", f"/v1/{command}")[0] == 200,
-        f"an acknowledged {command} on {name}",
-    )
-
-
 def wait_for_sink(cluster, is_presenting):
     cluster.wait_for_status(lambda status: status["presenting"] or not is_presenting, "the start")
-
-
-def wait_for_old_commands(cluster):
-    cluster.wait_for_redundancy()
-    cluster.wait_for_frame(cluster.get_status()["show_frame"] + 30)
 
 
 def assert_new_commands_apply(cluster, voter):

@@ -1,25 +1,20 @@
 """MTC and LTC on several readers, under cue load, while the selected reader fails."""
 
-import os
-import random
 import time
 from contextlib import closing
 
 import pytest
 
 from harness import faults
-from harness.cluster import run_cuelock
-from harness.protocols import DAY_FRAMES, HOUR_FRAMES, encode_ltc
-from harness.show_generator import TIMECODE_RATE, format_show, make_timecode_list
+from harness.protocols import DAY_FRAMES, encode_ltc
+from harness.show_generator import TIMECODE_RATE
+from harness.timecode import encode_mtc, start_load_with_readers
 from harness.timecode_sender import FIFO_INTERVAL_NS, TimecodeSender
 from harness.waiting import wait_until
-from interfaces.test_timecode import encode_mtc
 
 ENCODERS = {"mtc": encode_mtc, "ltc": encode_ltc}
-READER_COUNT = 3
 # Per repetition; several times the duration of the faults.
 STREAM_FRAME_COUNT = 90 * TIMECODE_RATE
-TIMECODE_LAYER = 11
 # Midnight falls among the faults.
 FIRST_FRAME = DAY_FRAMES - 2 * TIMECODE_RATE
 # The pauses are below and above the 100 ms of a jump and the 200 ms of a reader's timeout.
@@ -28,28 +23,6 @@ READER_FAULTS = [
     (faults.kill_nodes, 0.3),
     (faults.isolate_nodes, 0.3),
 ]
-
-
-def start_load_with_readers(show, protocol, first_frame=HOUR_FRAMES):
-    """Returns the path of each reader's FIFO."""
-    cluster, record = show.cluster, show.record
-    paths = [cluster.directory / f"{voter}.fifo" for voter in cluster.voters[:READER_COUNT]]
-    with (cluster.directory / "cluster.toml").open("a") as cluster_file:
-        for path in paths:
-            os.mkfifo(path)
-            cluster_file.write(
-                f"[[control.timecode]]\nsource = 'main'\n{protocol = }\n"
-                f"voter = '{path.stem}'\npath = '{path.name}'\n"
-            )
-    assets = list(record.media_versions[record.initial_version])
-    cues = make_timecode_list(random.Random(0), cluster.surfaces, assets, TIMECODE_LAYER, 4000)
-    record.cue_lists = {"songs": cues}
-    (cluster.directory / "show.toml").write_text(
-        format_show(record.cue_lists, ["main", "backup"], first_frame=first_frame)
-    )
-    show.start_load()
-    run_cuelock("show", "load", "--cluster", cluster.directory)
-    return paths
 
 
 @pytest.mark.parametrize("protocol", ENCODERS)

@@ -15,6 +15,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from harness.cluster import BINARY, HTTP_TIMEOUT_S, Cluster, run_cuelock
+from harness.operator_commands import create_certificate
 from harness.waiting import HANG_TIMEOUT_S, wait_until
 from harness.websocket_client import WebSocketClient
 
@@ -216,16 +217,6 @@ def test_metrics_count_replies_and_report_alarms(cluster):
     assert metrics["alarm", "go_refused"] == 1
     metrics = read_metrics(cluster, "sink")
     assert metrics["alarm", "muted"] == metrics["surface_in_service", "surface-1"] == 1
-
-
-def create_certificate(directory, stem, hosts):
-    names = ",".join(f"IP:{host}" for host in hosts)
-    command = (
-        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=cuelock "
-        f"-addext subjectAltName={names} -keyout {stem}.key -out {stem}.crt"
-    )
-    subprocess.run(command.split(), cwd=directory, check=True, capture_output=True)
-    return str(directory / f"{stem}.crt")
 
 
 def test_tls_protects_http_and_websocket(unstarted_cluster):

@@ -6,9 +6,8 @@ import time
 from contextlib import closing
 
 from harness.pipelining import HttpPipeline
-from interfaces.test_command_age import SHORT_STALL_S
+from harness.stalled_inputs import SHORT_STALL_S, select_follower
 from interfaces.test_outdated_show import CONTROL_TABLE, OLD_SHOW
-from interfaces.test_stalled_inputs import select_follower
 
 
 def test_later_input_does_not_renew_a_command_in_a_short_stall(start_controlled_cluster):

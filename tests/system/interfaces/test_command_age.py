@@ -7,15 +7,13 @@ import signal
 import time
 from contextlib import ExitStack, closing
 
+from harness.msc import SET, encode_msc
 from harness.pipelining import HttpPipeline
+from harness.stalled_inputs import CONTROL_TABLE, SHORT_STALL_S, SHOW_TEXT, select_follower
 from harness.websocket_client import WebSocketClient, read_node_time_ms
-from interfaces.test_msc import SET, encode_msc
-from interfaces.test_stalled_inputs import CONTROL_TABLE, SHOW_TEXT, select_follower
 
 # Just above the 450 ms of "Stalled voters" in docs/reference/configuration.md.
 LONG_STALL_S = 0.5
-# Just above the 140 ms from which a MIDI reader notices a stall.
-SHORT_STALL_S = 0.16
 # A panic's mute counts from 100 ms after the panic.
 PANIC_AGE_S = 0.15
 MIDI_TABLE = "".join(

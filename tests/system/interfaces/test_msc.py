@@ -6,13 +6,8 @@ import socket
 
 import mido
 
+from harness.msc import GO, RESET, SET, encode_msc
 from harness.protocols import LOOPBACK_BROADCAST, list_cue_numbers, list_final_levels
-
-GO, SET, RESET = 0x01, 0x06, 0x0A
-
-
-def encode_msc(command, data=b"", device_id=0x7F):
-    return mido.Message("sysex", data=[0x7F, device_id, 2, 1, command, *data]).bin()
 
 
 def test_one_midi_stream_carries_msc_and_mtc_and_survives_unplugging(start_controlled_cluster):

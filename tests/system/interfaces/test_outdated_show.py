@@ -7,8 +7,8 @@ from contextlib import contextmanager
 import pytest
 
 from harness import network
+from harness.msc import GO, encode_msc
 from harness.waiting import wait_until
-from interfaces.test_msc import GO, encode_msc
 
 MSC_PORT = 6004
 CONTROL_TABLE = "".join(

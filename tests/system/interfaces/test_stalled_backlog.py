@@ -6,8 +6,7 @@ import pytest
 
 from harness.media import list_alarm_codes
 from harness.protocols import add_length_prefix, encode_osc, list_cue_numbers, list_final_levels
-from harness.websocket_client import WebSocketClient
-from interfaces.test_stalled_inputs import (
+from harness.stalled_inputs import (
     CONTROL_TABLE,
     GO_AGE_S,
     LEVEL_AGE_S,
@@ -16,6 +15,7 @@ from interfaces.test_stalled_inputs import (
     pause_voter,
     select_follower,
 )
+from harness.websocket_client import WebSocketClient
 
 
 @pytest.fixture

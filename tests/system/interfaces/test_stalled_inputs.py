@@ -1,45 +1,17 @@
 """A voter that resumes does not run the outdated OSC messages in its sockets."""
 
-import signal
-import socket
 import time
-from contextlib import contextmanager
 
-from harness.protocols import (
-    OscClient,
-    add_length_prefix,
-    encode_osc,
-    list_cue_numbers,
-    list_final_levels,
+from harness.protocols import add_length_prefix, encode_osc, list_cue_numbers, list_final_levels
+from harness.stalled_inputs import (
+    CONTROL_TABLE,
+    GO_AGE_S,
+    LEVEL_AGE_S,
+    SHOW_TEXT,
+    connect_osc_tcp,
+    pause_voter,
+    select_follower,
 )
-
-# Exceeds the 500 ms in which the GOs of a console group match.
-GO_AGE_S = 0.8
-# Exceeds the 2 s for which a voter retries a level.
-LEVEL_AGE_S = 2.3
-CONTROL_TABLE = 'consoles = {main = "127.0.0.101", backup = "127.0.0.102"}'
-SHOW_TEXT = """console_groups = [{name = "desk", consoles = ["main", "backup"]}]
-    lists = [{name = "main", cues = [{number = 1}, {number = 2}, {number = 3}, {number = 4}]}]"""
-
-
-@contextmanager
-def pause_voter(cluster, voter):
-    cluster.signal_nodes([voter], signal.SIGSTOP)
-    cluster.wait_for_status(lambda status: voter not in status["healthy_voters"], "the pause")
-    yield
-    cluster.signal_nodes([voter], signal.SIGCONT)
-    cluster.wait_for_redundancy()
-
-
-def select_follower(cluster):
-    """Excludes voter-0, which `wait_for_playhead` queries."""
-    return max(cluster.list_voters_leader_first()[1:])
-
-
-def connect_osc_tcp(cluster, voter, source_host):
-    client = OscClient(cluster.get_osc_address(voter), source_host, socket.SOCK_STREAM)
-    client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    return client
 
 
 def test_paused_voter_does_not_repeat_grouped_gos_over_tcp(start_controlled_cluster):

@@ -7,8 +7,8 @@ from contextlib import ExitStack, closing
 import pytest
 
 from harness.pipelining import PIPELINE_TYPES, HttpPipeline
+from harness.stalled_inputs import pause_voter
 from harness.websocket_client import WebSocketClient
-from interfaces.test_stalled_inputs import pause_voter
 
 # Just above the 450 ms of "Stalled voters" in docs/reference/configuration.md.
 STALL_DURATION_S = 0.5

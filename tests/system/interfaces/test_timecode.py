@@ -9,39 +9,22 @@ import wave
 from itertools import groupby
 from operator import itemgetter
 
-import mido
 import pytest
 
 from harness.cluster import run_cuelock
 from harness.protocols import (
     HOUR_FRAMES,
     LOOPBACK_BROADCAST,
-    RATE_CODE,
     SAMPLE_RATE,
     encode_artnet,
     encode_ltc,
-    get_label,
     iterate_in_real_time,
     list_cue_numbers,
 )
+from harness.timecode import encode_mtc, list_anchors, make_reader, make_show
 
 FRAME_S = 1 / 25
 MIN_JUMP_S = 0.1
-
-
-def make_show(trigger_frames):
-    """Cue n plays asset n modulo 4."""
-    text = "[[lists]]\nname = 'songs'\ntimecode_source = 'main'\ntimecode_rate = 25\ncues = [\n"
-    for number, frame in enumerate(trigger_frames):
-        label = "{3}:{2}:{1}:{0}".format(*get_label(frame))
-        action = f"{{type = 'play', surfaces = 'all', asset = 'asset-{number % 4}', loop = true}}"
-        text += f"{{number = {number}, timecode = '{label}', actions = [{action}]}},\n"
-    return text + "]"
-
-
-def make_reader(protocol, voter="voter-0"):
-    endpoint = f"broadcast = '{LOOPBACK_BROADCAST}'" if protocol == "artnet" else "path = 'input'"
-    return f"[[control.timecode]]\nsource = 'main'\n{voter = }\n{protocol = }\n{endpoint}\n"
 
 
 def send_artnet(frame):
@@ -49,17 +32,6 @@ def send_artnet(frame):
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         sender.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
         sender.sendto(packet, (LOOPBACK_BROADCAST, 6454))
-
-
-def encode_mtc(first_frame, frame_count):
-    messages = []
-    for frame in range(first_frame, first_frame + frame_count, 2):
-        value = int.from_bytes(bytes(get_label(frame)), "little") | RATE_CODE << 29
-        messages += [
-            mido.Message("quarter_frame", frame_type=index, frame_value=value >> 4 * index & 15)
-            for index in range(8)
-        ]
-    return b"".join(message.bin() for message in messages)
 
 
 def assert_exact_frames(cluster, cues, trigger_frames, start_s):
@@ -120,11 +92,6 @@ def test_a_wav_file_plays_in_real_time(start_controlled_cluster):
     cluster.wait_for_timecode(position="01:00:01:08")
     first, second = cluster.finish_show()
     assert second["assigned_frame"] - first["assigned_frame"] == 36
-
-
-def list_anchors(lines):
-    operations = [operation for line in lines for operation in line.get("operations", [])]
-    return [operation for operation in operations if operation["anchor"] != "update"]
 
 
 def test_a_backward_jump_shows_the_first_song_ten_seconds_in(start_controlled_cluster):

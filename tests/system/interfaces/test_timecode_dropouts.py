@@ -5,8 +5,8 @@ from contextlib import closing
 
 from harness import network
 from harness.protocols import HOUR_FRAMES, encode_artnet, list_cue_numbers
+from harness.timecode import list_anchors, make_reader, make_show
 from harness.timecode_sender import ARTNET_PORT, TimecodeSender
-from interfaces.test_timecode import list_anchors, make_reader, make_show
 
 STREAM_FRAME_COUNT = 3000
 # Below and above the 200 ms of a reader's timeout, the 32 frames after which a signal must be

@@ -7,8 +7,8 @@ from contextlib import closing
 import pytest
 
 from harness.protocols import DAY_FRAMES, encode_artnet, encode_ltc, list_cue_numbers
+from harness.timecode import encode_mtc, list_anchors, make_reader, make_show
 from harness.timecode_sender import TimecodeSender
-from interfaces.test_timecode import encode_mtc, list_anchors, make_reader, make_show
 
 STREAM_FRAME_COUNT = 750
 

@@ -8,8 +8,8 @@ from contextlib import closing, suppress
 from urllib.parse import urlsplit
 
 from harness.cluster import Cluster, run_cuelock
+from harness.operator_commands import create_certificate
 from harness.waiting import HANG_TIMEOUT_S
-from interfaces.test_api import create_certificate
 
 # Above kMaxBytesBeforeRequest in src/frontend/http/client_connection.cpp.
 BODY_BYTES = 100_000

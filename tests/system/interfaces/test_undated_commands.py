@@ -5,8 +5,8 @@ import signal
 
 import pytest
 
+from harness.sink_commands import acknowledge_command
 from harness.waiting import HANG_TIMEOUT_S, wait_until
-from faults.test_stalled_mutes import acknowledge_command
 
 
 @pytest.mark.parametrize("verb", ["restore", "drain"])
