@@ -13,6 +13,9 @@
 namespace cuelock {
 namespace {
 
+/// Half of a frame at 60 frames per second.
+constexpr Duration kSlowStepCpuTime = 8ms;
+
 /// An idle endpoint has an id that no node sends to.
 NodeContext make_context(const LocalEndpoint& endpoint) {
   const ClusterConfig& config = endpoint.config;
@@ -50,6 +53,7 @@ void EventLoop::run_steps(Node& node, const std::function<void()>& poll_node) {
   if (endpoint_.node && std::getenv(kTraceVariable) != nullptr)
     tracer_ = std::make_unique<Tracer>(context_, node);
   end_activity(std::nullopt);
+  thread_cpu_time_ = read_thread_cpu_time();
   // No message is received between a change of the HostTable by the node and its enforcement.
   for (bool running = follow_hosts(); running;
        running = !has_ended_ && follow_hosts() && wait_for_input()) {
@@ -66,6 +70,7 @@ void EventLoop::run_steps(Node& node, const std::function<void()>& poll_node) {
     }
     messenger_.send_messages();
     log_events();
+    log_slow_step();
   }
   if (tracer_)
     std::exchange(tracer_, {})->write_trace(endpoint_.config.get_node(context_.id).data_directory);
@@ -135,6 +140,12 @@ void EventLoop::log_events() {
     const auto name = events.front();
     spdlog::info("event={} count={}", name, std::erase(events, name));
   }
+}
+
+void EventLoop::log_slow_step() {
+  const auto start = std::exchange(thread_cpu_time_, read_thread_cpu_time());
+  if (thread_cpu_time_ - start >= kSlowStepCpuTime)
+    spdlog::info("event=slow_step cpu_us={}", (thread_cpu_time_ - start) / 1us);
 }
 
 }  // namespace cuelock

@@ -44,6 +44,8 @@ class EventLoop {
   void end_activity(std::optional<TraceEvent> activity) {
     if (tracer_) tracer_->end_activity(activity);
   }
+  /// CPU time, unlike elapsed time, tells slow computation from a stall of the host.
+  void log_slow_step();
 
   const LocalEndpoint& endpoint_;
   const TerminationSignal& termination_;
@@ -53,6 +55,7 @@ class EventLoop {
   Notifier notifier_;
   bool has_probe_error_ = false;
   bool has_ended_ = false;
+  Duration thread_cpu_time_{};  ///< At the end of the previous step.
   std::int64_t host_revision_ = 0;
   std::int64_t address_revision_ = 0;
   MaintenanceServer maintenance_;
