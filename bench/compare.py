@@ -11,7 +11,12 @@ import os
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import Any
+
+Figures = dict[str, Any]
+Row = list[str]
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[1] / "build/release"
 # The parent directory that `cuelock bench` uses, so that both systems sync to the same disk.
@@ -39,34 +44,35 @@ STABILITY_FRACTION = 0.25
 MAX_SCALE = 5
 
 
-def run_program(name, *arguments):
+def run_program(name: str, *arguments: object) -> Figures:
     """Returns the JSON object that the program prints."""
     command = [str(part) for part in (BUILD_DIRECTORY / name, *arguments)]
     process = subprocess.run(command, stdout=subprocess.PIPE, text=True)
     print(name, *arguments, process.stdout, end="", file=sys.stderr, flush=True)
     if not process.stdout:
         sys.exit(f"\n{name} exited with status {process.returncode} and printed no figures")
-    return json.loads(process.stdout)
+    figures: Figures = json.loads(process.stdout)
+    return figures
 
 
-def run_etcd(scenario, sample_count, *options):
+def run_etcd(scenario: str, sample_count: float, *options: str) -> Figures:
     with tempfile.TemporaryDirectory(dir=DISK_DIRECTORY) as directory:
         sizes = [f"-data-directory={directory}", f"-samples={math.ceil(sample_count)}"]
         return run_program("etcd_benchmark", *sizes, *options, scenario)
 
 
-def list_priority_options():
+def list_priority_options() -> list[str]:
     """The last element is the highest priority that this user may select."""
     probe = subprocess.run(["chrt", "--rr", "25", "true"], stderr=subprocess.DEVNULL)
     return ["-real-time=false"] + (["-real-time=true"] if probe.returncode == 0 else [])
 
 
-def measure_etcd_latency(scenario, sample_count):
+def measure_etcd_latency(scenario: str, sample_count: float) -> list[Figures]:
     """Selects a configuration by short runs, and returns its full run for each decode mode."""
 
-    def compute_score(options):
+    def compute_score(options: Iterable[str]) -> float:
         figures = run_etcd(scenario, sample_count * TUNING_FRACTION, "-decode=spread", *options)
-        return figures["p50_ms"] + figures["p99_ms"]
+        return float(figures["p50_ms"] + figures["p99_ms"])
 
     configurations = [
         (priority, f"-watchers={members}")
@@ -80,7 +86,7 @@ def measure_etcd_latency(scenario, sample_count):
     ]
 
 
-def measure_etcd_timers(scenario, sample_count):
+def measure_etcd_timers(scenario: str, sample_count: float) -> dict[str, Figures]:
     """Returns the figures for each element of ETCD_TIMERS, by its label."""
     options = ["-decode=off", "-watchers=followers", list_priority_options()[-1]]
     runs = {}
@@ -92,13 +98,13 @@ def measure_etcd_timers(scenario, sample_count):
     return runs
 
 
-def make_row(label, reference_values, cuelock_values):
+def make_row(label: str, reference_values: Sequence[float], cuelock_values: Sequence[float]) -> Row:
     ratios = [reference / value for reference, value in zip(reference_values, cuelock_values)]
     columns = (reference_values, cuelock_values, ratios)
     return [label, *("/".join(f"{value:.1f}" for value in column) for column in columns)]
 
 
-def compare_latency(scenario, sample_count, cuelock):
+def compare_latency(scenario: str, sample_count: int, cuelock: Figures) -> Iterator[Row]:
     label = SCENARIOS[scenario][0]
     runs = measure_etcd_latency(scenario, sample_count)
     yield make_row(
@@ -113,7 +119,7 @@ def compare_latency(scenario, sample_count, cuelock):
             yield [f"  spurious elections/h {timers}", *(f"{rate:.0f}" for rate in rates), ""]
 
 
-def compare_fault(scenario, sample_count, cuelock):
+def compare_fault(scenario: str, sample_count: int, cuelock: Figures) -> Iterator[Row]:
     runs = measure_etcd_timers(scenario, sample_count)
     for timers, run in runs.items():
         gaps = [(figures["gap_p50_ms"], figures["gap_max_ms"]) for figures in (run, cuelock)]
@@ -125,13 +131,13 @@ def compare_fault(scenario, sample_count, cuelock):
         yield ["  in a burst: refusals", "", str(cuelock["burst_refusals"]), ""]
 
 
-def format_table(rows):
+def format_table(rows: list[Row]) -> Iterator[str]:
     widths = [max(map(len, column)) for column in zip(*rows)]
     for label, *cells in rows:
         yield " ".join([label.ljust(widths[0]), *map(str.rjust, cells, widths[1:])]).rstrip()
 
 
-def format_notes(roofline, results):
+def format_notes(roofline: Figures, results: dict[str, Figures]) -> Iterator[str]:
     runs = {name: figures for name, figures in results.items() if "cues" in figures}
     yield (
         "Roofline {path_ms:.2f} ms: hop {hop_ms:.3f}, sync {sync_ms:.2f}, feed {feed_ms:.2f}, "
@@ -154,7 +160,7 @@ def format_notes(roofline, results):
             yield f"{name}: {figures['result']}"
 
 
-def parse_arguments():
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="scripts/compare", description=__doc__)
     help_text = f"any of {', '.join(SCENARIOS)} (default: all, about 8 minutes)"
     parser.add_argument("scenarios", metavar="SCENARIO", nargs="*", help=help_text)
@@ -167,7 +173,7 @@ def parse_arguments():
     return arguments
 
 
-def main():
+def main() -> int:
     arguments = parse_arguments()
     version = subprocess.check_output(["/usr/bin/etcd", "--version"], text=True).split()[2]
     roofline = run_program("roofline", DISK_DIRECTORY)

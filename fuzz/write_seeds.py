@@ -18,7 +18,7 @@ OSC_MESSAGES = [
 ]
 WAV_FORMAT = struct.pack("<IHHIIHH8xH14x", 40, 0xFFFE, 1, 48000, 192000, 4, 32, 3)
 ACTION = {"type": "play", "surfaces": ["left"], "layer": 0, "asset": "intro", "loop": True}
-REQUESTS = [
+REQUESTS: list[dict[str, object]] = [
     {"actions": [ACTION, {"type": "level", "surfaces": "all", "layer": 1, "level": 0.5}]},
     {"operations": [{"verb": "go", "cue_number": 5}, {"verb": "actions", "actions": [ACTION]}]},
     {"target_request_id": "a", "console": "foh", "delay_frames": 9},
