@@ -11,7 +11,8 @@ function(cuelock_add_test_shards component shard_count)
     if(shard_count GREATER 1)
       string(APPEND test _${index})
     endif()
-    add_test(NAME ${test} COMMAND ${component}_test)
+    add_test(NAME ${test}
+      COMMAND ${PROJECT_SOURCE_DIR}/tests/system/harness/watchdog.py $<TARGET_FILE:${component}_test>)
     # CTest starts the tests with the highest COST first.
     set_tests_properties(${test} PROPERTIES COST ${shard_count}
       ENVIRONMENT "RC_PARAMS=seed=1;GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${index}")

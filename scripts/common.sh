@@ -2,6 +2,8 @@
 # Sourced by the other scripts. Changes to the root of the repository.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
+# Lets checkouts in different directories share compiled objects.
+export CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1
 
 # Runs a command while it holds the lock $1, because scripts/test runs stages concurrently.
 run_exclusively() {

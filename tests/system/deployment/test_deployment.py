@@ -1,6 +1,7 @@
-"""Follows docs/operating/deployment.md: its rig file and its shell blocks, on one machine per host."""
+"""Follows docs/operating/deployment.md: its rig file and shell blocks, one machine per host."""
 
 import itertools
+import fcntl
 import json
 import os
 import re
@@ -17,7 +18,7 @@ from harness.cluster import REPOSITORY
 from harness.machines import Machine, create_bridge
 from harness.manual import list_blocks
 from harness.recording import write_stalls
-from harness.stall_probe import StallProbe
+from harness.stall_probe import create_probe
 from harness.waiting import wait_until
 
 OPERATOR_ADDRESS = "192.0.2.2"
@@ -37,9 +38,13 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="installing the packag
 
 
 @pytest.fixture(scope="session")
-def package_path():
-    output = subprocess.check_output([REPOSITORY / "scripts/package"], text=True)
-    return REPOSITORY / output.splitlines()[-1]
+def package_path(tmp_path_factory):
+    """A copy, because another pytest-xdist worker may build the package again."""
+    with open(REPOSITORY / "build/package.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        output = subprocess.check_output([REPOSITORY / "scripts/package"], text=True)
+        path = REPOSITORY / output.splitlines()[-1]
+        return shutil.copy(path, tmp_path_factory.mktemp("package"))
 
 
 @pytest.fixture
@@ -166,7 +171,7 @@ def test_rig_is_installed_and_repaired_under_load(machines):
     def run_command(script, expected_status=0):
         return operator.run_script(script, expected_status, CUELOCK_CLUSTER="hosts/operator")
 
-    probe = StallProbe()
+    probe = create_probe()
     install_rig(machines)
     run_command("cuelock status --wait redundant")
     wait_until(lambda: "verifying" not in run_command("cuelock media status"), "verified media")

@@ -1,24 +1,22 @@
-"""A pytest plugin that marks the tests in parallel_tests.txt and isolates pytest-xdist workers.
+"""A pytest plugin that isolates tests from each other and from the disk.
 
-Each worker has its own cores, network and file system, so that the real-time threads and the syncs
-of one cluster cannot delay another.
+Each pytest-xdist worker has its own cores, so that the real-time threads of one cluster cannot
+delay another. Each cluster has a tmpfs, because the virtual clock does not pause for a slow disk.
 """
 
 import os
 import shutil
 from contextlib import suppress
-from pathlib import Path
 
 import pytest
 
 from . import namespace
-from .cluster import TMPFS_BYTES
+from .virtual_clock import uses_virtual_clock
 
-LIST_PATH = Path(__file__).parents[1] / "parallel_tests.txt"
+TEST_DIRECTORY_BYTES = 8 << 30
 
 
 def pytest_configure(config):
-    config.addinivalue_line("markers", f"parallel: the test is listed in {LIST_PATH.name}")
     if worker := getattr(config, "workerinput", None):
         index, worker_count = int(worker["workerid"].removeprefix("gw")), worker["workercount"]
         cores = sorted(os.sched_getaffinity(0))
@@ -34,28 +32,18 @@ def pytest_xdist_setupnodes():
         namespace.enter_user_namespace()
 
 
-@pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items):
-    names = set(LIST_PATH.read_text().splitlines())
-    for item in items:
-        if names & {item.path.name, f"{item.path.name}::{item.originalname}"}:
-            item.add_marker("parallel")
-
-
 @pytest.fixture(autouse=True)
-def worker_file_system(request):
-    """In a worker, a cluster's `tmp_path` is a tmpfs. A copy is kept if the test fails."""
-    if (
-        not hasattr(request.config, "workerinput")
-        or "session_namespaces" not in request.fixturenames
-    ):
+def cluster_file_system(request):
+    """Mounts a tmpfs on a cluster's `tmp_path`. A copy is kept if the test fails."""
+    if not uses_virtual_clock(request.node):
         yield
         return
     path, failure_count = request.getfixturevalue("tmp_path"), request.session.testsfailed
-    namespace.mount_tmpfs(path, TMPFS_BYTES)
+    namespace.mount_tmpfs(path, TEST_DIRECTORY_BYTES)
     yield
     if request.session.testsfailed > failure_count:
         # FIFOs and sockets cannot be copied.
         with suppress(shutil.Error):
-            shutil.copytree(path, path.with_suffix(".failed"), symlinks=True)
+            ignore = shutil.ignore_patterns("*.media")
+            shutil.copytree(path, f"{path}.failed", symlinks=True, ignore=ignore)
     namespace.unmount_directory(path)

@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 from selenium.webdriver.common.keys import Keys
 
-from harness import mock_voter, namespace, network
+from harness import mock_voter, network
 from harness.browser import Browser
 from harness.cluster import BINARY, OBSERVER_HOST, Cluster, run_cuelock
 from harness.waiting import wait_until
@@ -107,19 +107,13 @@ addEventListener("keydown", ({ timeStamp }) =>
   requestAnimationFrame(() => setTimeout(() => latencies.push(performance.now() - timeStamp))));"""
 
 
-@pytest.fixture(scope="module")
-def shared_browser(session_namespaces):
-    """Chromium is slow to start, so these tests share it and its network namespace."""
-    namespace.enter_network_namespace()
+@pytest.fixture
+def browser(cluster_directory):
+    """Each test has its own clock, and therefore its own Chromium."""
     with closing(Browser()) as browser:
         yield browser
-
-
-@pytest.fixture
-def browser(shared_browser):
-    yield shared_browser
-    shared_browser.driver.get("about:blank")
-    assert shared_browser.list_errors() == []
+        browser.driver.get("about:blank")
+        assert browser.list_errors() == []
 
 
 @pytest.fixture

@@ -2,9 +2,9 @@
 
 from harness.waiting import wait_until
 from harness.websocket_client import read_node_time_ms
-from interfaces.test_console import HOLD_REQUEST_SCRIPT, browser, cluster, shared_browser
+from interfaces.test_console import HOLD_REQUEST_SCRIPT, browser, cluster
 
-__all__ = ["browser", "cluster", "shared_browser"]
+__all__ = ["browser", "cluster"]
 
 POLL_DELAY_MS = 450
 DELAY_FIRST_POLL_SCRIPT = f"""{{

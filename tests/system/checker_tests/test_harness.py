@@ -1,0 +1,89 @@
+"""The harness hides a stall of the host, and reports a delay or a hang of the product."""
+
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from harness import watchdog
+from harness.shims import build_shim
+from harness.step_cpu_time import check_step_cpu_time
+from harness.waiting import wait_until
+
+# Occupies one core above the heartbeats' priority. CLOCK_BOOTTIME is never virtual.
+STALL_SCRIPT = """import os, time
+os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
+os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(99))
+start_s, end_s = time.monotonic(), time.clock_gettime(time.CLOCK_BOOTTIME) + 0.2
+while time.clock_gettime(time.CLOCK_BOOTTIME) < end_s:
+    pass
+print(time.monotonic() - start_s)
+"""
+HUNG_TEST = """import subprocess
+def test_hang():
+    with subprocess.Popen(["sleep", "1000"]) as process:
+        process.communicate()
+"""
+
+
+@pytest.fixture
+def delayable_show(unstarted_show, monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", str(build_shim("delay_shim")))
+    unstarted_show.start_load()
+    return unstarted_show
+
+
+def test_clock_of_a_child_without_an_environment_pauses_during_a_stall(cluster_directory):
+    if "VIRTUAL_CLOCK_PATH" not in os.environ:
+        pytest.skip("this run uses the host's clock")
+    assert float(subprocess.check_output([sys.executable, "-c", STALL_SCRIPT], env={})) < 0.01
+
+
+def test_sleep_in_the_sink_makes_a_late_tick(delayable_show):
+    delayable_show.cluster.signal_nodes(["sink"], signal.SIGUSR1)
+    with pytest.raises(AssertionError, match="late_tick"):
+        delayable_show.check_promises()
+
+
+@pytest.mark.parametrize("name", ["sink", "voter-0", "surface-0-a"])
+def test_spin_exceeds_the_cpu_time_of_a_step(delayable_show, tmp_path, name):
+    cluster = delayable_show.cluster
+    cluster.signal_nodes([name], signal.SIGUSR2)
+
+    def is_reported():
+        try:
+            check_step_cpu_time(tmp_path)
+        except AssertionError as error:
+            return name in str(error)
+
+    wait_until(is_reported, f"a slow step of {name}")
+    # The same check would fail this test.
+    cluster.get_log_path(name).unlink()
+
+
+def test_hung_system_test_fails_with_its_stacks(tmp_path):
+    (tmp_path / "test_hang.py").write_text(HUNG_TEST)
+    options = ["-p", "conftest", "--host-clock", "--hang-timeout=1"]
+    result = subprocess.run(
+        [sys.executable, "-m", "pytest", *options, tmp_path],
+        cwd=os.path.dirname(os.path.dirname(__file__)),
+        stdout=subprocess.PIPE,
+        text=True,
+    )
+    assert result.returncode == pytest.ExitCode.TESTS_FAILED, result.stdout
+    for text in ["timeout after 1.0 s", "in test_hang\n", ": sleep 1000", "nanosleep"]:
+        assert text in result.stdout
+
+
+@pytest.mark.parametrize("script", ["exec sleep 1000", "while :; do :; done"])
+def test_hung_unit_test_fails_with_its_stacks(capfd, script):
+    assert watchdog.run_program(["sh", "-c", script], timeout_s=1) == 128 + signal.SIGKILL
+    output = capfd.readouterr().out
+    assert "timeout after 1 s" in output and "__libc_start" in output
+
+
+def test_watchdog_returns_the_output_and_the_exit_status(capfd):
+    assert watchdog.run_program(["sh", "-c", "echo output; exit 3"]) == 3
+    assert capfd.readouterr().out == "output\n"
