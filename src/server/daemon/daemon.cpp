@@ -60,11 +60,8 @@ void prefault_heap() {
 void log_resource_usage(LocalTime start_time, Duration decode_cpu_time) {
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);
-  const Duration cpu_time =
-      std::chrono::seconds(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
-      std::chrono::microseconds(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec);
   spdlog::info("decode_cpu_ns={} total_cpu_ns={} uptime_ns={} peak_rss_kb={}",
-               decode_cpu_time.count(), cpu_time.count(),
+               decode_cpu_time.count(), get_cpu_time(usage).count(),
                (read_monotonic_clock() - start_time).count(), usage.ru_maxrss);
 }
 

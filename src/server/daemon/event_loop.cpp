@@ -16,6 +16,12 @@ namespace {
 /// Half of a frame at 60 frames per second.
 constexpr Duration kSlowStepCpuTime = 8ms;
 
+rusage read_thread_usage() {
+  rusage usage{};
+  check_system_call(::getrusage(RUSAGE_THREAD, &usage), "getrusage");
+  return usage;
+}
+
 /// An idle endpoint has an id that no node sends to.
 NodeContext make_context(const LocalEndpoint& endpoint) {
   const ClusterConfig& config = endpoint.config;
@@ -41,6 +47,11 @@ std::vector<sockaddr_in> list_node_addresses(const LocalEndpoint& endpoint) {
 
 }  // namespace
 
+Duration get_cpu_time(const rusage& usage) {
+  return std::chrono::seconds(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
+         std::chrono::microseconds(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec);
+}
+
 EventLoop::EventLoop(const LocalEndpoint& endpoint, const TerminationSignal& termination)
     : endpoint_(endpoint),
       termination_(termination),
@@ -53,7 +64,7 @@ void EventLoop::run_steps(Node& node, const std::function<void()>& poll_node) {
   if (endpoint_.node && std::getenv(kTraceVariable) != nullptr)
     tracer_ = std::make_unique<Tracer>(context_, node);
   end_activity(std::nullopt);
-  thread_cpu_time_ = read_thread_cpu_time();
+  thread_usage_ = read_thread_usage();
   // No message is received between a change of the HostTable by the node and its enforcement.
   for (bool running = follow_hosts(); running;
        running = !has_ended_ && follow_hosts() && wait_for_input()) {
@@ -143,9 +154,12 @@ void EventLoop::log_events() {
 }
 
 void EventLoop::log_slow_step() {
-  const auto start = std::exchange(thread_cpu_time_, read_thread_cpu_time());
-  if (thread_cpu_time_ - start >= kSlowStepCpuTime)
-    spdlog::info("event=slow_step cpu_us={}", (thread_cpu_time_ - start) / 1us);
+  const rusage previous = std::exchange(thread_usage_, read_thread_usage());
+  const auto cpu_time = get_cpu_time(thread_usage_) - get_cpu_time(previous);
+  if (cpu_time < kSlowStepCpuTime) return;
+  spdlog::info("event=slow_step cpu_us={} preemptions={} page_faults={}", cpu_time / 1us,
+               thread_usage_.ru_nivcsw - previous.ru_nivcsw,
+               thread_usage_.ru_minflt - previous.ru_minflt);
 }
 
 }  // namespace cuelock

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/resource.h>
+
 #include <functional>
 
 #include "daemon/messenger.h"
@@ -8,6 +10,9 @@
 #include "system/notifier.h"
 
 namespace cuelock {
+
+/// The sum of the user time and the system time.
+[[nodiscard]] Duration get_cpu_time(const rusage& usage);
 
 /// The protocol thread of a node: it waits for datagrams, other threads and the node's deadline.
 class EventLoop {
@@ -55,7 +60,7 @@ class EventLoop {
   Notifier notifier_;
   bool has_probe_error_ = false;
   bool has_ended_ = false;
-  Duration thread_cpu_time_{};  ///< At the end of the previous step.
+  rusage thread_usage_{};  ///< At the end of the previous step.
   std::int64_t host_revision_ = 0;
   std::int64_t address_revision_ = 0;
   MaintenanceServer maintenance_;

@@ -8,16 +8,19 @@ import re
 import pytest
 
 MAX_STEP_CPU_US = 30_000
-SLOW_STEP_PATTERN = re.compile(rb"event=slow_step cpu_us=(\d+)")
+# A hypervisor can stall a core without reporting steal time, and the kernel charges that to the
+# running thread. A thread that really computes is preempted by a heartbeat every millisecond.
+MAX_CPU_US_PER_PREEMPTION = 2_000
+SLOW_STEP_PATTERN = re.compile(rb"event=slow_step cpu_us=(\d+) preemptions=(\d+)")
 
 
 def list_slow_steps(directory):
     """Returns the CPU time in microseconds and the node of each step that a node has logged."""
     return [
-        (int(cpu_us), path.stem)
+        (min(int(cpu_us), (int(preemption_count) + 1) * MAX_CPU_US_PER_PREEMPTION), path.stem)
         for path in directory.glob("**/logs/*.log")
         if path.is_file()
-        for cpu_us in SLOW_STEP_PATTERN.findall(path.read_bytes())
+        for cpu_us, preemption_count in SLOW_STEP_PATTERN.findall(path.read_bytes())
     ]
 
 
