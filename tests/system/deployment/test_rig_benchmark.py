@@ -15,8 +15,9 @@ from harness.background import start_cuelock
 from harness.cluster import BINARY, REPOSITORY, run_cuelock
 from harness.machines import Machine, create_bridge
 from harness.manual import list_blocks
+from harness.operator_commands import stage_assets
 from harness.waiting import wait_until
-from deployment.test_operator_tools import stage_assets
+
 
 # XXH3-64 of no bytes.
 EMPTY_PICTURE_HASH = "2d06800538d394c2"
