@@ -5,7 +5,7 @@ delay another. Each cluster has a tmpfs, because the virtual clock does not paus
 """
 
 import os
-import shutil
+import subprocess
 from contextlib import suppress
 
 import pytest
@@ -42,8 +42,6 @@ def cluster_file_system(request):
     namespace.mount_tmpfs(path, TEST_DIRECTORY_BYTES)
     yield
     if request.session.testsfailed > failure_count:
-        # FIFOs and sockets cannot be copied.
-        with suppress(shutil.Error):
-            ignore = shutil.ignore_patterns("*.media")
-            shutil.copytree(path, f"{path}.failed", symlinks=True, ignore=ignore)
+        # Unlike shutil, cp keeps FIFOs, hard links and sparse files.
+        subprocess.run(["cp", "--archive", path, f"{path}.failed"])
     namespace.unmount_directory(path)
