@@ -24,7 +24,7 @@ Figures = dict[str, object]
 
 
 def resolve_commit(name: str) -> str:
-    command = ["git", "-C", ROOT, "rev-parse", "--verify", "--quiet", f"{name}^{{commit}}"]
+    command = ["git", "-C", str(ROOT), "rev-parse", "--verify", "--quiet", f"{name}^{{commit}}"]
     process = subprocess.run(command, stdout=subprocess.PIPE, text=True)
     if process.returncode != 0:
         sys.exit(f"--commits: {name} is not a commit")
@@ -46,8 +46,8 @@ def build_commit(commit: str) -> Path:
 
 def run_benchmark(program: Path, network: str, arguments: list[str]) -> dict[str, Figures]:
     """Returns the figures by scenario, with the emulator's lateness over all of them."""
-    wrapper = [] if network == "loopback" else [ROOT / "bench/emulate-network", network]
-    command = [*wrapper, program, "bench", "--json", *arguments]
+    wrapper = [] if network == "loopback" else [str(ROOT / "bench/emulate-network"), network]
+    command = [*wrapper, str(program), "bench", "--json", *arguments]
     process = subprocess.run(command, capture_output=True, text=True)
     print(process.stderr, process.stdout, sep="", end="", file=sys.stderr, flush=True)
     if not process.stdout:
