@@ -79,5 +79,12 @@ TEST(Schedule, StreamIsSortedAndCoversItsDuration) {
   EXPECT_LE(submissions.back().offset, 1s);
 }
 
+TEST(Schedule, FastStreamIsSentAsArrays) {
+  Workload workload(make_test_rig(2), 1);
+  const auto submissions = plan_stream(14'000, 1s, workload);
+  ASSERT_EQ(submissions.size(), 1400);
+  for (const auto& submission : submissions) ASSERT_EQ(submission.cues.size(), 10);
+}
+
 }  // namespace
 }  // namespace cuelock

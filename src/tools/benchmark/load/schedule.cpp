@@ -36,10 +36,12 @@ std::vector<Submission> plan_load(const LoadPattern& pattern, Duration period, W
 }
 
 std::vector<Submission> plan_stream(std::size_t cue_count, Duration duration, Workload& workload) {
-  std::vector<Submission> submissions(cue_count);
+  std::vector<Submission> submissions(
+      std::min<std::size_t>(cue_count, kMaxStreamRequestRate * duration / 1s));
   for (auto& submission : submissions) submission.offset = workload.draw_duration(0s, duration);
   std::ranges::sort(submissions, {}, &Submission::offset);
-  for (auto& submission : submissions) submission.cues = {workload.generate_cue()};
+  for (std::size_t index = 0; index < cue_count; ++index)
+    submissions.at(index * submissions.size() / cue_count).cues.push_back(workload.generate_cue());
   return submissions;
 }
 

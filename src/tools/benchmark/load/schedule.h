@@ -51,7 +51,11 @@ inline constexpr LoadPattern kWarmUpLoad{.burst_count = 30, .burst_interval = 10
 [[nodiscard]] std::vector<Submission> plan_load(const LoadPattern& pattern, Duration period,
                                                 Workload& workload);
 
-/// `cue_count` single cues at independent, uniformly random times: a Poisson process.
+/// Each unanswered request occupies a connection, and an overloaded rig answers after up to 2 s.
+inline constexpr std::int64_t kMaxStreamRequestRate = 1400;
+
+/// Requests at independent, uniformly random times: a Poisson process. Each has one cue, or above
+/// kMaxStreamRequestRate cues per second an equal share of `cue_count`.
 [[nodiscard]] std::vector<Submission> plan_stream(std::size_t cue_count, Duration duration,
                                                   Workload& workload);
 
