@@ -8,6 +8,7 @@
 
 #include "maintenance/host_datagram.h"
 #include "system/clock.h"
+#include "system/files.h"
 #include "system/system_call.h"
 
 namespace cuelock {
@@ -61,13 +62,14 @@ EventLoop::EventLoop(const LocalEndpoint& endpoint, const TerminationSignal& ter
       maintenance_(endpoint, context_.incarnation, make_waker()) {}
 
 void EventLoop::run_steps(Node& node, const std::function<void()>& poll_node) {
-  if (endpoint_.node && std::getenv(kTraceVariable) != nullptr)
-    tracer_ = std::make_unique<Tracer>(context_, node);
+  const bool has_trace_file = endpoint_.node && std::getenv(kTraceVariable) != nullptr;
+  if (has_trace_file) tracer_ = std::make_unique<Tracer>(context_, node);
   end_activity(std::nullopt);
   thread_usage_ = read_thread_usage();
   // No message is received between a change of the HostTable by the node and its enforcement.
   for (bool running = follow_hosts(); running;
        running = !has_ended_ && follow_hosts() && wait_for_input()) {
+    apply_trace_command(node);
     context_.wall_time = read_wall_time();
     messenger_.receive_messages(tracer_ ? *tracer_ : node);
     end_activity(TraceEvent::kReceiving);
@@ -83,8 +85,23 @@ void EventLoop::run_steps(Node& node, const std::function<void()>& poll_node) {
     log_events();
     log_slow_step();
   }
-  if (tracer_)
-    std::exchange(tracer_, {})->write_trace(endpoint_.config.get_node(context_.id).data_directory);
+  if (const auto tracer = std::move(tracer_); tracer && has_trace_file) {
+    write_file(endpoint_.config.get_node(context_.id).data_directory / kTraceFileName,
+               tracer->encode_records());
+  }
+}
+
+void EventLoop::apply_trace_command(Node& node) {
+  TraceExchange& exchange = maintenance_.get_trace_exchange();
+  const auto command = exchange.take_command();
+  if (command == TraceExchange::Command::kStart) {
+    tracer_ = std::make_unique<Tracer>(context_, node);
+    end_activity(std::nullopt);
+  } else if (command == TraceExchange::Command::kFinish) {
+    exchange.deliver_trace([tracer = std::shared_ptr(std::move(tracer_))] {
+      return tracer ? tracer->encode_records() : std::string();
+    });
+  }
 }
 
 bool EventLoop::handle_host_datagram(std::string_view datagram) {

@@ -46,6 +46,7 @@ class EventLoop {
   /// Returns false on a termination signal or a restart request.
   bool wait_for_input();
   void log_events();
+  void apply_trace_command(Node& node);
   void end_activity(std::optional<TraceEvent> activity) {
     if (tracer_) tracer_->end_activity(activity);
   }

@@ -4,7 +4,6 @@
 
 #include "daemon/message_types.h"
 #include "system/clock.h"
-#include "system/files.h"
 
 namespace cuelock {
 namespace {
@@ -106,10 +105,10 @@ void Tracer::end_activity(std::optional<TraceEvent> activity) {
   if (activity) add_record(start, *activity, (now - start).count());
 }
 
-void Tracer::write_trace(const std::filesystem::path& data_directory) const {
+std::string Tracer::encode_records() const {
   if (records_.size() == kMaxTraceRecordCount)
     spdlog::warn("the trace ends after its first {} records", kMaxTraceRecordCount);
-  write_file(data_directory / kTraceFileName, encode_trace(list_message_types(), records_));
+  return encode_trace(list_message_types(), records_);
 }
 
 void Tracer::add_index(LocalTime time, TraceEvent event, LogIndex index, NodeId subject) {

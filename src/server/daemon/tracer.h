@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <filesystem>
 #include <map>
 
 #include "daemon/trace_format.h"
@@ -29,8 +28,8 @@ class Tracer final : public Node {
   /// Attributes the time since the previous call to `activity`, or else to waiting.
   void end_activity(std::optional<TraceEvent> activity);
 
-  /// Throws std::system_error.
-  void write_trace(const std::filesystem::path& data_directory) const;
+  /// The content of a trace file. It does not use the node or its context.
+  [[nodiscard]] std::string encode_records() const;
 
  private:
   struct ClockSample {

@@ -10,6 +10,7 @@
 #include "maintenance/log_transfer.h"
 #include "system/address.h"
 #include "system/clock.h"
+#include "system/stop_wait.h"
 
 namespace cuelock {
 namespace {
@@ -143,6 +144,20 @@ Result<ClockReading> MaintenanceClient::read_clock() const {
   };
   return send_request<ClockReading>({MaintenanceVerb::kReadClock, endpoint_.name},
                                     exchange_readings);
+}
+
+Result<std::string> MaintenanceClient::record_trace(const std::stop_token& stop) const {
+  const auto receive_trace = [&](SecureStream& stream) -> Result<std::string> {
+    const auto receive_part = [&] { return stream.receive_message(kMaxMaintenanceReplyBytes); };
+    if (!decode_maintenance_message<bool>(receive_part()).value_or(false))
+      return make_error("another client is tracing {}", endpoint_.name);
+    while (!wait_for_stop(stop, kBulkTransferTimeout / 4)) stream.send_message({});
+    stream.send_message("finish");
+    std::string trace;
+    for (auto part = receive_part(); !part.empty(); part = receive_part()) trace += part;
+    return trace;
+  };
+  return send_request<std::string>({MaintenanceVerb::kTrace, endpoint_.name}, receive_trace);
 }
 
 Result<EndpointState> MaintenanceClient::propose_assignment(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <stop_token>
 
 #include "base/time.h"
 #include "config/cluster_config.h"
@@ -32,6 +33,8 @@ class MaintenanceClient {
   [[nodiscard]] Result<LoadedLinks> measure_loaded_links() const;
   /// Of several readings, the one with the shortest round trip.
   [[nodiscard]] Result<ClockReading> read_clock() const;
+  /// Makes the node trace until `stop` is requested, and returns the content of its trace file.
+  [[nodiscard]] Result<std::string> record_trace(const std::stop_token& stop) const;
   /// These return the state from before the request.
   [[nodiscard]] Result<EndpointState> propose_assignment(const HostAssignment& assignment) const;
   [[nodiscard]] Result<EndpointState> restart_process() const;

@@ -55,6 +55,8 @@ void MaintenanceServer::serve_connection(Connection connection, const StopSignal
     hold_restart_lock(stream);
   } else if (request->verb == MaintenanceVerb::kReadClock) {
     send_clock_readings(stream);
+  } else if (request->verb == MaintenanceVerb::kTrace) {
+    trace_exchange_.serve_client(stream, on_input_);
   } else if (request->verb == MaintenanceVerb::kMeasureLoad) {
     stream.send_message(
         encode_maintenance_message(measure_loaded_links(endpoint_, announcer_.get_hosts())));

@@ -6,12 +6,13 @@
 #include "maintenance/host_announcer.h"
 #include "maintenance/messages.h"
 #include "maintenance/secure_stream.h"
+#include "maintenance/trace_exchange.h"
 #include "transfer/connection_acceptor.h"
 
 namespace cuelock {
 
 /// Answers `preflight`, `replace`, `restart` and `collect` on low-priority threads. Its public
-/// methods are for the protocol thread, and take a lock only when a host is being replaced.
+/// methods are for the protocol thread, and take a lock only for a replacement or a trace.
 class MaintenanceServer {
  public:
   /// `on_input` must cause the protocol thread to call `take_proposal` and `is_restart_requested`.
@@ -26,6 +27,7 @@ class MaintenanceServer {
   /// The last assignment that a client has asked for. Clients repeat theirs until it commits.
   [[nodiscard]] std::optional<HostAssignment> take_proposal();
   [[nodiscard]] bool is_restart_requested() const { return is_restart_requested_; }
+  [[nodiscard]] TraceExchange& get_trace_exchange() { return trace_exchange_; }
 
  private:
   static constexpr Duration kNoClock = Duration::max();
@@ -47,6 +49,7 @@ class MaintenanceServer {
   std::mutex restart_mutex_;
   std::mutex proposal_mutex_;
   HostAssignment proposal_;
+  TraceExchange trace_exchange_;
   ConnectionAcceptor acceptor_;
 };
 

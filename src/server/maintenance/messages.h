@@ -31,6 +31,9 @@ enum class MaintenanceVerb : std::uint8_t {
   /// integer of nanoseconds.
   kReadClock,
   kMeasureLoad,  ///< For a sink. The reply is a LoadedLinks.
+  /// The reply is a boolean: whether no other client is tracing. The node then traces while the
+  /// client sends empty messages. It answers any other with the trace in parts, and an empty one.
+  kTrace,
 };
 
 inline constexpr int kClockReadingCount = 32;

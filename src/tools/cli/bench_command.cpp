@@ -26,7 +26,6 @@ struct BenchArguments {
   BenchmarkOptions benchmark;
   std::vector<std::string> scenario_names;
   bool json = false;
-  bool prints_phases = false;
   std::filesystem::path trace_directory;
 };
 
@@ -59,14 +58,15 @@ Result<> validate_scenario(const Scenario& scenario, const BenchmarkOptions& opt
 }
 
 Result<ScenarioOutcome> run_scenario(const Scenario& scenario, const BenchmarkOptions& options,
-                                     bool prints_phases, const TerminationSignal& termination) {
+                                     const TerminationSignal& termination) {
   ProgressDisplay progress(stderr);
   progress.print_text(fmt::format("{}: {}", scenario.name, scenario.description));
   std::string phase_table;
   const auto run_script = [&](Benchmark& benchmark) {
     auto result = scenario.run_script(benchmark);
-    if (prints_phases) {
-      const auto table = read_phase_table(benchmark.get_config());
+    if (options.traces_nodes) {
+      const auto table =
+          load_cluster_config(benchmark.get_options().keep_directory).and_then(read_phase_table);
       phase_table =
           fmt::format("Phases of {}\n{}\n", scenario.name, table ? *table : table.error().message);
     }
@@ -104,10 +104,8 @@ Result<ExitStatus> print_recorded_phases(const std::filesystem::path& directory)
 
 Result<ExitStatus> run_bench(BenchArguments arguments) {
   if (!arguments.trace_directory.empty()) return print_recorded_phases(arguments.trace_directory);
-  if (arguments.prints_phases && arguments.benchmark.uses_running_rig())
-    return make_error("--phases cannot stop the nodes of --cluster; use --phases-from afterwards");
   // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread exists yet.
-  if (arguments.prints_phases) ::setenv(kTraceVariable, "1", 1);
+  if (arguments.benchmark.traces_nodes) ::setenv(kTraceVariable, "1", 1);
   const auto cue_count =
       arguments.benchmark.burst_count.value_or(0) * arguments.benchmark.burst_size;
   if (cue_count > kMaxCueCount) {
@@ -136,8 +134,8 @@ Result<ExitStatus> run_bench(BenchArguments arguments) {
   std::vector<ScenarioOutcome> outcomes;
   auto status = ExitStatus::kSuccess;
   for (const auto& scenario : *scenarios) {
-    const auto outcome = run_scenario(scenario, apply_scenario(scenario, arguments.benchmark),
-                                      arguments.prints_phases, termination);
+    const auto outcome =
+        run_scenario(scenario, apply_scenario(scenario, arguments.benchmark), termination);
     if (!outcome) return tl::unexpected(outcome.error());
     if (outcome->result == "fail" || outcome->result == "error") status = ExitStatus::kFailure;
     outcomes.push_back(*outcome);
@@ -216,7 +214,7 @@ void add_bench_command(CLI::App& program) {
       .add_option("--rate", benchmark.cue_rate,
                   "Cues per second in stream, slow_surface, sustained_rate and console_flood")
       ->check(CLI::Range(std::int64_t{1}, kMaxCueRate));
-  command.add_flag("--phases", arguments->prints_phases,
+  command.add_flag("--phases", benchmark.traces_nodes,
                    "Trace the nodes and print where the time of a cue goes");
   command
       .add_option("--phases-from", arguments->trace_directory,

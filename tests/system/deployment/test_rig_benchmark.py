@@ -3,6 +3,7 @@
 import csv
 import json
 import os
+import re
 import shutil
 import signal
 from contextlib import ExitStack, closing
@@ -120,6 +121,16 @@ def test_aborted_run_empties_the_stage(cluster, tmp_path, cause):
     assert not list(temporary_directory.iterdir())
 
 
+def test_killed_run_does_not_leave_tracing_on(cluster, tmp_path):
+    arguments = ["bench", "--cluster", cluster.directory, "--phases"]
+    (tmp_path / "temporary").mkdir()
+    with start_cuelock(tmp_path / "temporary", *arguments, *LONG_LOAD):
+        wait_until(lambda: has_picture(cluster), "the benchmark's pictures")
+    cluster.run_command("panic")
+    wait_until(lambda: not has_picture(cluster), "an empty stage")
+    assert re.search(r"^Released +\d", run_cuelock(*arguments, *SHORT_LOAD).stdout, re.MULTILINE)
+
+
 def list_tick_margins_ms(directory):
     """The time from the sending of each cue to the close of the tick after its receipt."""
     rows = csv.DictReader(run_cuelock("export", "frames", directory).stdout.splitlines())
@@ -159,8 +170,8 @@ def test_trial_rig_is_measured_from_a_machine_with_another_clock(cluster_directo
                 ADDRESS=address,
                 BLOCK=start_block,
             )
-        options = " --bursts 100 --burst-size 2 --keep runs --json >figures.json"
-        operator.run_script(bench_block.rstrip() + options)
+        options = " --bursts 100 --keep runs --phases --json >figures.json"
+        output = operator.run_script(bench_block.rstrip() + options)
         steal_path = machines[sink_address].home_directory / f"trial/{sink_address}/logs/steal.csv"
         steal_rows = list(csv.DictReader(steal_path.read_text().splitlines()))
 
@@ -170,6 +181,10 @@ def test_trial_rig_is_measured_from_a_machine_with_another_clock(cluster_directo
     assert figures["cues"] == 100 and figures["clock_error_ms"] > 0
     assert figures["on_time_min_pct"] <= figures["on_time_pct"] <= figures["on_time_max_pct"]
     assert 2 < figures["max_frames"] < 600
+    phases = ["Stamped", "Committed", "Released", "Acknowledged"]
+    medians = [float(re.search(rf"^{phase} +(\S+)", output, re.MULTILINE)[1]) for phase in phases]
+    tolerance_ms = 1 + figures["clock_error_ms"]
+    assert all(a < b + tolerance_ms for a, b in zip([0, *medians], medians)), output
     # The cues cover every phase of a tick of 16.7 ms. A voter's clock may be 3 ms off.
     margins_ms = list_tick_margins_ms(operator.home_directory / "runs/single_cue")
     assert -3 - figures["clock_error_ms"] < min(margins_ms) < 8 + figures["clock_error_ms"]

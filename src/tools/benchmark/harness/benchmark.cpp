@@ -10,6 +10,8 @@ namespace cuelock {
 namespace {
 
 constexpr Duration kMaxClockOffset = 1000h;
+/// A trace takes the show time and the idle round trip from clock probes, which are 250 ms apart.
+constexpr Duration kTraceSettlingTime = 2s;
 
 std::vector<Duration> draw_clock_offsets(const Rig& rig, const BenchmarkOptions& options) {
   std::vector<Duration> offsets(rig.get_node_count());
@@ -38,6 +40,10 @@ void Benchmark::start_show() {
   first_status_ = cluster_.wait_until_healthy();
   if (options_.uses_running_rig()) {
     clock_sampler_.emplace(get_config());
+    if (options_.traces_nodes) {
+      rig_tracer_.emplace(get_config());
+      cluster_.sleep_for(kTraceSettlingTime);
+    }
     stage_guard_.emplace(get_config());
   }
   reconnect_consoles();
@@ -186,7 +192,9 @@ Benchmark::Recording Benchmark::leave_running_rig(const ClusterStatus& final_sta
   auto sink_clock = clock_sampler_.value().finish_sampling();
   progress_.print_event(stage_guard_.value().clear_stage());
   progress_.print_event("Collecting the logs and verifying every frame of this run");
-  return {.config = unwrap_result(collect_recording(get_config(), options_.keep_directory)),
+  auto config = unwrap_result(collect_recording(get_config(), options_.keep_directory));
+  if (rig_tracer_) rig_tracer_->write_traces(config);
+  return {.config = std::move(config),
           .sink_clock = std::move(sink_clock),
           .range = RecordedPerformance{.start_frame = first_status_.show_frame.value(),
                                        .start_index = first_status_.release_index + 1,

@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "benchmark/harness/benchmark_options.h"
+#include "benchmark/harness/rig_tracer.h"
 #include "benchmark/harness/running_rig.h"
 #include "benchmark/harness/sink_clock_sampler.h"
 #include "benchmark/harness/supervised_cluster.h"
@@ -108,8 +109,9 @@ class Benchmark {
   ProgressDisplay& progress_;
   const std::vector<Duration> clock_offsets_;  ///< Indexed by NodeId.
   SupervisedCluster cluster_;
-  /// These two are for a running rig. The consoles stop before the guard acts.
+  /// These three are for a running rig. The consoles stop before the guard acts.
   std::optional<SinkClockSampler> clock_sampler_;
+  std::optional<RigTracer> rig_tracer_;
   std::optional<StageGuard> stage_guard_;
   Workload workload_;
   LoadGenerator load_generator_;

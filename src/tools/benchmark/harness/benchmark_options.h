@@ -39,6 +39,8 @@ struct BenchmarkOptions {
   std::uint64_t seed = std::random_device()();
   /// Runs each node in a time namespace with its own offset of the monotonic clock.
   bool clock_offsets = false;
+  /// Makes the nodes trace, for the phase table.
+  bool traces_nodes = false;
   /// Defective ticks outside host stalls fail the run.
   bool strict = false;
   /// The cluster directory, or the copy of a running rig's logs. If empty, it is a temporary

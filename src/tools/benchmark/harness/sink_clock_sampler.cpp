@@ -1,7 +1,6 @@
 #include "benchmark/harness/sink_clock_sampler.h"
 
-#include <condition_variable>
-#include <mutex>
+#include "system/stop_wait.h"
 
 namespace cuelock {
 namespace {
@@ -14,11 +13,7 @@ SinkClockSampler::SinkClockSampler(const ClusterConfig& config)
     : client_(MaintenanceClient::create_for_node(config, config.rig.get_first_sink())) {
   unwrap_result(add_sample());
   thread_ = std::jthread([this](const std::stop_token& stop) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any timer;
-    while (
-        !timer.wait_for(lock, stop, kClockSampleInterval, [&] { return stop.stop_requested(); })) {
+    while (!wait_for_stop(stop, kClockSampleInterval)) {
       // The interpolation spans a missing sample.
       std::ignore = add_sample();
     }

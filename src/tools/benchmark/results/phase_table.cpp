@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/staged_media.h"
 #include "benchmark/load/schedule.h"
 #include "benchmark/results/statistics.h"
 #include "verify/recording/cluster_files.h"
@@ -313,7 +314,7 @@ Result<std::string> read_phase_table(const ClusterConfig& config) {
   const auto traces = RigTrace::read_traces(config);
   if (!traces) return tl::unexpected(traces.error());
   const auto history =
-      read_history_file(config.directory / kHistoryFileName, NameIndex(config.rig));
+      read_history_file(config.directory / kHistoryFileName, load_name_index(config));
   if (!history) return tl::unexpected(history.error());
   return read_tick_starts(config).and_then([&](const auto& tick_starts) {
     return format_phase_table(config.rig, *traces,
