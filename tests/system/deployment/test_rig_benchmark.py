@@ -127,7 +127,6 @@ def test_killed_run_does_not_leave_tracing_on(cluster, tmp_path):
     with start_cuelock(tmp_path / "temporary", *arguments, *LONG_LOAD):
         wait_until(lambda: has_picture(cluster), "the benchmark's pictures")
     cluster.run_command("panic")
-    wait_until(lambda: not has_picture(cluster), "an empty stage")
     assert re.search(r"^Released +\d", run_cuelock(*arguments, *SHORT_LOAD).stdout, re.MULTILINE)
 
 

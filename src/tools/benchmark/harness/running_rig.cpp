@@ -14,19 +14,27 @@
 namespace cuelock {
 namespace {
 
-constexpr Duration kRigLeaderTimeout = 10s;
 /// Exceeds the longest output delay at 24 fps.
-constexpr Duration kEmptyStageTimeout = 6s;
+constexpr Duration kRigStatusTimeout = 10s;
 /// A cue of an aborted run may still be in flight, and follow the first stop.
 constexpr int kMaxStopCount = 2;
 
-/// The first surface whose output has a visible layer.
-std::optional<SurfaceId> find_picture(const ClusterStatus& status) {
-  const auto output = std::ranges::find_if(status.outputs, [](const auto& record) {
+/// Waits for an output of `frame` or later on every surface: a voter's copy of the outputs lags,
+/// and a blank says nothing about the layers. Fails if one has a visible layer.
+Result<> check_stage_is_empty(const ClusterConfig& config, ShowFrame frame) {
+  const auto has_outputs = [&](const ClusterStatus& status) {
+    return !status.outputs.empty() && std::ranges::all_of(status.outputs, [&](const auto& record) {
+      return record && record->show_frame >= frame;
+    });
+  };
+  const auto status = ClusterClient(config).wait_until(has_outputs, kRigStatusTimeout);
+  if (!status) return make_error("not every surface is presented: {}", status.error().message);
+  const auto output = std::ranges::find_if(status->outputs, [](const auto& record) {
     return record && record->content_hash != hash_words({});
   });
-  if (output == status.outputs.end()) return std::nullopt;
-  return SurfaceId(output - status.outputs.begin());
+  if (output == status->outputs.end()) return {};
+  return make_error("a clip is playing on {}; `cuelock panic` empties the stage",
+                    config.rig.surfaces.at(output - status->outputs.begin()).name);
 }
 
 Request make_stop_cue(const Rig& rig) {
@@ -47,15 +55,7 @@ Result<> stop_all_layers(const ClusterConfig& config) {
       result = make_error("{}", reply ? format_reply(*reply, config.rig) : reply.error().message);
       continue;
     }
-    const auto is_empty = [&](const ClusterStatus& status) {
-      return !status.outputs.empty() &&
-             std::ranges::all_of(status.outputs,
-                                 [&](const auto& record) {
-                                   return record && record->show_frame >= reply->assigned_frame;
-                                 }) &&
-             !find_picture(status);
-    };
-    result = client.wait_until(is_empty, kEmptyStageTimeout).map([](const NodeStatus&) {});
+    result = check_stage_is_empty(config, reply->assigned_frame);
     if (result) break;
   }
   return result;
@@ -102,27 +102,16 @@ Result<> check_no_show(const NodeStatus& status) {
 }
 
 Result<> check_rig_is_idle(const ClusterConfig& config) {
-  const ClusterClient client(config);
-  const auto leader_status = client.wait_for_leader(kRigLeaderTimeout);
+  const auto leader_status = ClusterClient(config).wait_for_leader(kRigStatusTimeout);
   if (!leader_status) return tl::unexpected(leader_status.error());
   if (auto result = check_no_show(*leader_status); !result) return result;
-  // A blank output says nothing about the layers.
-  const auto status = client.wait_until(
-      [](const ClusterStatus& current) {
-        return !current.outputs.empty() &&
-               std::ranges::all_of(current.outputs, &std::optional<FrameRecord>::has_value);
-      },
-      kRigLeaderTimeout);
-  if (!status) return make_error("not every surface is presented: {}", status.error().message);
-  if (const auto surface = find_picture(*status)) {
-    return make_error("a clip is playing on {}; `cuelock panic` empties the stage",
-                      config.rig.surfaces.at(surface->value).name);
-  }
-  return {};
+  // By then, every immediate cue that was acknowledged before this call has run.
+  return check_stage_is_empty(
+      config, leader_status->show_frame.value_or(ShowFrame()) + config.rig.lead_frames);
 }
 
 Result<ClusterConfig> select_active_media(ClusterConfig config) {
-  const auto status = ClusterClient(config).wait_for_leader(kRigLeaderTimeout);
+  const auto status = ClusterClient(config).wait_for_leader(kRigStatusTimeout);
   if (!status) return tl::unexpected(status.error());
   if (status->media_version == config.rig.media_version) return config;
   const auto manifest = read_version_manifest(config, status->media_version);
