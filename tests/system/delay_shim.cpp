@@ -1,9 +1,11 @@
 // Delays the thread that receives a signal by 40 ms: SIGUSR1 with a sleep, SIGUSR2 with a spin.
 
+#include <algorithm>
 #include <chrono>
 #include <csignal>
 #include <ctime>
 #include <thread>
+#include <utility>
 
 namespace {
 
@@ -17,7 +19,12 @@ std::chrono::nanoseconds read_cpu_time() {
 
 void delay_thread(int signal_number) {
   if (signal_number == SIGUSR1) return std::this_thread::sleep_for(kDelay);
-  for (const auto end = read_cpu_time() + kDelay; read_cpu_time() < end;) {
+  // A longer iteration contains a stall of the host, which is not computation.
+  constexpr std::chrono::nanoseconds kMaxIterationTime = std::chrono::microseconds(100);
+  auto time = read_cpu_time();
+  for (std::chrono::nanoseconds total{}; total < kDelay;) {
+    const auto start = std::exchange(time, read_cpu_time());
+    total += std::min(time - start, kMaxIterationTime);
   }
 }
 

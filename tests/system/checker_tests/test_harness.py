@@ -27,6 +27,9 @@ def test_hang():
         process.communicate()
 """
 
+# Gives the timeouts of the tests without a cluster the virtual clock.
+pytestmark = pytest.mark.usefixtures("cluster_directory")
+
 
 @pytest.fixture
 def delayable_show(unstarted_show, monkeypatch):
@@ -35,7 +38,7 @@ def delayable_show(unstarted_show, monkeypatch):
     return unstarted_show
 
 
-def test_clock_of_a_child_without_an_environment_pauses_during_a_stall(cluster_directory):
+def test_clock_of_a_child_without_an_environment_pauses_during_a_stall():
     if "VIRTUAL_CLOCK_PATH" not in os.environ:
         pytest.skip("this run uses the host's clock")
     assert float(subprocess.check_output([sys.executable, "-c", STALL_SCRIPT], env={})) < 0.01

@@ -9,11 +9,13 @@ import select
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-# Leaves time to print the stacks within two minutes.
+# Together, less than two minutes.
 TEST_TIMEOUT_S = 110
+STACK_TIMEOUT_S = 7
 SAMPLE_INTERVAL_S = 0.1
 TEST_START = b"[ RUN      ]"
 
@@ -32,21 +34,25 @@ def kill_processes(process_ids):
             os.kill(process_id, signal.SIGKILL)
 
 
+def format_process(process_id):
+    """The command of a process and the stack of each of its threads."""
+    lines = []
+    with suppress(FileNotFoundError, ProcessLookupError, subprocess.TimeoutExpired):
+        command = Path(f"/proc/{process_id}/cmdline").read_text().replace("\0", " ")
+        lines.append(f"== process {process_id}: {command}")
+        lines += subprocess.run(
+            ["env", "DEBUGINFOD_URLS=", "eu-stack", "-n", "40", f"--pid={process_id}"],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+            timeout=STACK_TIMEOUT_S,
+        ).stdout.splitlines()
+    return "".join(f"{line[:200]}\n" for line in lines)
+
+
 def format_stacks(process_ids):
-    """The command and the stack of every thread of each process."""
-    sections = []
-    for process_id in process_ids:
-        with suppress(FileNotFoundError, ProcessLookupError, subprocess.TimeoutExpired):
-            command = Path(f"/proc/{process_id}/cmdline").read_text().replace("\0", " ")
-            sections.append(f"== process {process_id}: {command[:200]}\n")
-            result = subprocess.run(
-                ["sh", "-c", f"exec eu-stack --pid {process_id} -n 40 2>&1"],
-                stdout=subprocess.PIPE,
-                text=True,
-                timeout=2,
-            )
-            sections += [f"{line[:200]}\n" for line in result.stdout.splitlines()]
-    return "".join(sections)
+    with ThreadPoolExecutor(len(process_ids) + 1) as executor:
+        return "".join(executor.map(format_process, process_ids))
 
 
 def read_thread_state(process_id):
