@@ -4,13 +4,13 @@ import os
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 
 from harness import watchdog
 from harness.shims import build_shim
-from harness.step_cpu_time import check_step_cpu_time
-from harness.waiting import wait_until
+from harness.step_cpu_time import REPLAY_DURATION
 
 # Occupies one core above the heartbeats' priority. CLOCK_BOOTTIME is never virtual.
 STALL_SCRIPT = """import os, time
@@ -51,19 +51,12 @@ def test_sleep_in_the_sink_makes_a_late_tick(delayable_show):
 
 
 @pytest.mark.parametrize("name", ["sink", "voter-0", "surface-0-a"])
-def test_spin_exceeds_the_cpu_time_of_a_step(delayable_show, tmp_path, name):
-    cluster = delayable_show.cluster
-    cluster.signal_nodes([name], signal.SIGUSR2)
-
-    def is_reported():
-        try:
-            check_step_cpu_time(tmp_path)
-        except AssertionError as error:
-            return name in str(error)
-
-    wait_until(is_reported, f"a slow step of {name}")
-    # The same check would fail this test.
-    cluster.get_log_path(name).unlink()
+def test_spin_exceeds_the_cpu_time_of_a_step(delayable_show, name):
+    # The players have just caught up.
+    time.sleep(REPLAY_DURATION.total_seconds())
+    delayable_show.cluster.signal_nodes([name], signal.SIGUSR2)
+    with pytest.raises(AssertionError, match=f"slow_step of {name}"):
+        delayable_show.check_promises()
 
 
 def test_hung_system_test_fails_with_its_stacks(tmp_path):

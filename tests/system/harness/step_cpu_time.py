@@ -1,51 +1,41 @@
-"""A pytest plugin that fails a test in which one step of a node used too much CPU time.
+"""Limits the CPU time of one step of a node's protocol thread, from the node's log.
 
 Computation continues while the virtual clock is paused, so late ticks alone would miss it.
 """
 
 import re
+from datetime import datetime, timedelta
 
-import pytest
-
-MAX_STEP_CPU_US = 30_000
+# Two frames. On a quiet host, a longer step of the sink always makes a late tick.
+MAX_STEP_CPU_US = 33_333
 # A hypervisor can stall a core without reporting steal time, and the kernel charges that to the
 # running thread. A thread that really computes is preempted by a heartbeat every millisecond.
 MAX_CPU_US_PER_PREEMPTION = 2_000
-SLOW_STEP_PATTERN = re.compile(rb"event=slow_step cpu_us=(\d+) preemptions=(\d+)")
+SLOW_STEP_PATTERN = re.compile(r"event=slow_step cpu_us=(\d+) preemptions=(\d+)")
+# A voter or a player replays its history in these steps. Its peers serve meanwhile.
+REPLAY_PATTERN = re.compile(r"event=(ledger_rebuilt|ledger_checkpoint_restored|player_caught_up)")
+REPLAY_DURATION = timedelta(milliseconds=250)
 
 
-def list_slow_steps(directory):
-    """Returns the CPU time in microseconds and the node of each step that a node has logged."""
-    return [
-        (min(int(cpu_us), (int(preemption_count) + 1) * MAX_CPU_US_PER_PREEMPTION), path.stem)
-        for path in directory.glob("**/logs/*.log")
-        if path.is_file()
-        for cpu_us, preemption_count in SLOW_STEP_PATTERN.findall(path.read_bytes())
-    ]
+def parse_log_time(line):
+    return datetime.fromisoformat(line[1 : line.index("]")])
 
 
-def check_step_cpu_time(directory):
-    """Returns the longest step."""
-    steps = list_slow_steps(directory)
-    excessive_steps = [f"{node}: {cpu_us} us" for cpu_us, node in steps if cpu_us > MAX_STEP_CPU_US]
-    assert not excessive_steps, f"steps above {MAX_STEP_CPU_US} us of CPU time: {excessive_steps}"
-    return max(steps, default=None)
+def list_slow_steps(log_path):
+    """Yields the CPU time in microseconds of each logged step that is not part of a replay."""
+    replay_end = datetime.min
+    for line in log_path.read_text(errors="replace").splitlines():
+        if REPLAY_PATTERN.search(line):
+            replay_end = parse_log_time(line) + REPLAY_DURATION
+        elif (step := SLOW_STEP_PATTERN.search(line)) and parse_log_time(line) > replay_end:
+            cpu_us, preemption_count = map(int, step.groups())
+            yield min(cpu_us, (preemption_count + 1) * MAX_CPU_US_PER_PREEMPTION)
 
 
-@pytest.hookimpl(trylast=True)
-def pytest_runtest_call(item):
-    """Runs after the test function, unless that fails."""
-    if "session_namespaces" in item.fixturenames and "tmp_path" in item.funcargs:
-        if longest_step := check_step_cpu_time(item.funcargs["tmp_path"]):
-            item.user_properties.append(("longest_step", longest_step))
-
-
-def pytest_terminal_summary(terminalreporter):
-    steps = [
-        (*value, report.head_line)
-        for report in terminalreporter.getreports("passed")
-        for name, value in report.user_properties
-        if name == "longest_step"
-    ]
-    for cpu_us, node, test_name in sorted(steps, reverse=True)[:5]:
-        terminalreporter.line(f"step of {cpu_us} us of CPU time: {node} in {test_name}")
+def check_step_cpu_time(cluster):
+    """Returns the CPU time of the longest step in microseconds, or 0 if none was logged."""
+    paths = (cluster.directory / "logs").glob("*.log")
+    steps = [(cpu_us, path.stem) for path in paths for cpu_us in list_slow_steps(path)]
+    cpu_us, name = max(steps, default=(0, None))
+    assert cpu_us <= MAX_STEP_CPU_US, f"slow_step of {name}: {cpu_us} us of CPU time"
+    return cpu_us
