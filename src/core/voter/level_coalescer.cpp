@@ -31,8 +31,9 @@ void LevelCoalescer::set_level(const Action& action, LocalTime arrival, std::str
 
 void LevelCoalescer::observe_era() {
   const auto era = clock_.get_bound().era;
-  if (clock_.get_estimate() != nullptr && std::exchange(era_, era) != era)
-    previous_era_levels_ = state_machine_.preview_levels(context_.rig.frame_rate.get_frame_at(era));
+  if (clock_.get_estimate() == nullptr || std::exchange(era_, era) == era) return;
+  previous_era_levels_ = state_machine_.preview_levels(context_.rig.frame_rate.get_frame_at(era));
+  last_limit_.reset();
 }
 
 ShowTime LevelCoalescer::clamp_to_era(ShowTime time, const Action& move) const {
@@ -68,23 +69,15 @@ ShowTime LevelCoalescer::assign_request_time(LocalTime arrival) {
   return last_request_.time;
 }
 
-ShowTime LevelCoalescer::find_preceding_time(const UntimedMove& move) const {
-  auto time = own_moves_.get_last_time(move.action);
-  for (const auto& other : pending_) {
-    if (other.receipt_time <= move.arrival && other.action.layer == move.action.layer &&
-        !(other.action.surfaces & move.action.surfaces).empty())
-      time = std::max(time, other.time);
-  }
-  return time;
-}
-
 void LevelCoalescer::assign_move_times() {
   if (clock_.get_estimate() == nullptr) return;
   limit_move_times();
   for (const auto& move : untimed_) {
     const auto& [action, arrival, group, max_time] = move;
     auto min_time =
-        std::max(find_preceding_time(move), last_request_.get_lower_limit(arrival)) + 1ns;
+        std::max({own_moves_.get_last_time(action), pending_.find_last_time(action, arrival),
+                  last_request_.get_lower_limit(arrival)}) +
+        1ns;
     // A voter that was cut off may have had the move long before the outage.
     if (max_time >= clock_.get_bound().era) {
       min_time =
@@ -109,35 +102,33 @@ void LevelCoalescer::adopt_moves(const Cue& moves) {
 void LevelCoalescer::limit_move_times() {
   if (clock_.get_estimate() == nullptr) return;
   observe_era();
-  // A time from before a backward step of the clock would supersede later moves.
-  for (auto& move : pending_) {
-    const auto max_time = get_max_time(move.receipt_time, move.action);
-    has_time_change_ = has_time_change_ || max_time < move.time;
-    move.time = std::min(move.time, max_time);
-  }
-  if (!std::ranges::is_sorted(pending_, {}, &Move::time))
-    std::ranges::stable_sort(pending_, {}, &Move::time);
+  const auto& estimate = *clock_.get_estimate();
+  if (last_limit_ && estimate.to_show_time(last_limit_->arrival) == last_limit_->time) return;
+  last_limit_ = {context_.now, estimate.to_show_time(context_.now)};
+  pending_.update_moves([this](FaderMove& move) { limit_move_time(move); });
 }
 
-void LevelCoalescer::add_move(Move move) {
+void LevelCoalescer::limit_move_time(FaderMove& move) {
+  // A time from before a backward step of the clock would supersede later moves.
+  const auto max_time = get_max_time(move.receipt_time, move.action);
+  has_time_change_ = has_time_change_ || max_time < move.time;
+  move.time = std::min(move.time, max_time);
+}
+
+void LevelCoalescer::add_move(FaderMove move) {
   limit_move_times();
   move.receipt_time = context_.now;
-  for (auto& other : pending_) {
-    if (other.action.layer != move.action.layer || other.group != move.group) continue;
-    const auto shared = other.action.surfaces & move.action.surfaces;
-    auto& older = other.time < move.time ? other.action : move.action;
-    if (move.group.empty()) {
-      older.surfaces = older.surfaces - shared;
-    } else if (other.action.surfaces == move.action.surfaces || other.time == move.time) {
-      older.surfaces = {};
-    }
+  pending_.resolve_conflicts(move);
+  if (move.action.surfaces.empty()) return;
+  if (clock_.get_estimate() == nullptr) {
+    last_limit_.reset();
+  } else {
+    limit_move_time(move);
   }
-  const auto position = std::ranges::upper_bound(pending_, move.time, {}, &Move::time);
-  pending_.insert(position, std::move(move));
-  std::erase_if(pending_, [](const Move& other) { return other.action.surfaces.empty(); });
+  pending_.insert_move(std::move(move));
 }
 
-void LevelCoalescer::expand_group(Move& move) const {
+void LevelCoalescer::expand_group(FaderMove& move) const {
   const auto& state = state_machine_.get_state();
   if (move.group.empty() ||
       move.time < context_.rig.frame_rate.get_frame_start(state.show_load_frame))
@@ -147,9 +138,9 @@ void LevelCoalescer::expand_group(Move& move) const {
   move.action.surfaces = group == groups.end() ? SurfaceSet() : group->surfaces;
 }
 
-Cue LevelCoalescer::list_pending_moves() const {
+Cue LevelCoalescer::list_pending_moves() {
   Cue moves;
-  for (const auto& move : pending_) {
+  for (const auto& move : pending_.get_moves()) {
     moves.actions.push_back(move.action);
     moves.move_times.push_back(move.time);
     moves.move_groups.push_back(move.group);
@@ -161,7 +152,7 @@ std::optional<Request> LevelCoalescer::take_request() {
   observe_era();
   if (!untimed_.empty()) assign_move_times();
   if (pending_.empty() || in_flight_ || !context_.check_deadline(next_request_time_) ||
-      !context_.check_deadline(std::ranges::min_element(pending_, {}, &Move::due_time)->due_time))
+      !context_.check_deadline(pending_.get_due_time()))
     return std::nullopt;
   limit_move_times();
   auto cue = take_due_moves(clock_.get_frame_at(context_.now).value_or(ShowFrame()));
@@ -188,7 +179,7 @@ Cue LevelCoalescer::take_due_moves(ShowFrame frame) {
           ? ShowTime::max()
           : context_.rig.frame_rate.get_frame_start(frame + context_.rig.lead_frames);
   Cue cue;
-  for (auto& move : pending_) {
+  pending_.update_moves([&](FaderMove& move) {
     expand_group(move);
     auto action = move.action;
     action.surfaces = action.surfaces - decided.find_superseded(action, move.time);
@@ -196,19 +187,22 @@ Cue LevelCoalescer::take_due_moves(ShowFrame frame) {
     move.sent = !action.surfaces.empty() && move.due_time <= context_.now &&
                 move.time <= max_time && cue.actions.size() < kMaxActionCount &&
                 logged.find_superseded(action, move.time).empty();
-    if (!move.sent) continue;
+    if (!move.sent) return;
     cue.actions.push_back(action);
     cue.move_times.push_back(move.time);
     if (!move.group.empty())
       cue.show_index = state_machine_.get_state().shows.get_loaded()->get_index();
-  }
-  std::erase_if(pending_, [](const Move& move) { return move.action.surfaces.empty(); });
+  });
+  // The limit depends on the surfaces, which may have changed.
+  last_limit_.reset();
   return cue;
 }
 
 void LevelCoalescer::finish_request(bool succeeded) {
   in_flight_ = false;
-  if (succeeded) std::erase_if(pending_, [](const Move& move) { return move.sent; });
+  pending_.update_moves([&](FaderMove& move) {
+    if (succeeded && move.sent) move.action.surfaces = {};
+  });
   if (!pending_.empty()) context_.wake_at(std::max(context_.now, next_request_time_));
 }
 

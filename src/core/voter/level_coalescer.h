@@ -2,6 +2,7 @@
 
 #include "clock/clock_follower.h"
 #include "sequencer/voter_state_machine.h"
+#include "voter/pending_moves.h"
 
 namespace cuelock {
 
@@ -18,7 +19,8 @@ class LevelCoalescer {
         clock_(clock),
         state_machine_(state_machine),
         own_moves_(context.rig.surfaces.size()),
-        previous_era_levels_(context.rig.surfaces.size()) {}
+        previous_era_levels_(context.rig.surfaces.size()),
+        pending_(context.rig.surfaces.size()) {}
 
   /// `group` is the surface group that gave `action` its surfaces, or empty.
   void set_level(const Action& action, LocalTime arrival, std::string group);
@@ -26,7 +28,7 @@ class LevelCoalescer {
   [[nodiscard]] ShowTime assign_request_time(LocalTime arrival);
   /// Takes the moves of another process, which gets some time to log them itself.
   void adopt_moves(const Cue& moves);
-  [[nodiscard]] Cue list_pending_moves() const;
+  [[nodiscard]] Cue list_pending_moves();
   /// The next cue, if one is due.
   [[nodiscard]] std::optional<Request> take_request();
   void finish_request(bool succeeded);
@@ -34,16 +36,6 @@ class LevelCoalescer {
   [[nodiscard]] bool take_time_change() { return std::exchange(has_time_change_, false); }
 
  private:
-  struct Move {
-    Action action;
-    ShowTime time;
-    LocalTime due_time;
-    /// If not empty, the surfaces are provisional: this voter may lack an earlier show load.
-    std::string group;
-    bool sent = false;
-    LocalTime receipt_time = kDistantPast;
-  };
-
   struct UntimedMove {
     Action action;
     LocalTime arrival;
@@ -63,6 +55,7 @@ class LevelCoalescer {
   };
 
   void assign_move_times();
+  /// A new era voids `last_limit_`.
   void observe_era();
   /// Raises `time` above the start of the present era, and above the levels that the previous era
   /// logged for the faders of `move`. It keeps the order of times.
@@ -71,12 +64,12 @@ class LevelCoalescer {
   [[nodiscard]] ShowTime get_max_time(LocalTime receipt_time, const Action& move) const;
   [[nodiscard]] ShowTime convert_arrival(LocalTime arrival, ShowTime min_time,
                                          const Action& move) const;
-  /// The latest time of the moves of the same fader that this voter had when `move` arrived.
-  [[nodiscard]] ShowTime find_preceding_time(const UntimedMove& move) const;
+  /// Visits the pending moves only if the era or the clock's estimate has changed.
   void limit_move_times();
-  void add_move(Move move);
+  void limit_move_time(FaderMove& move);
+  void add_move(FaderMove move);
   /// Gives `move` the surfaces that its group has in the loaded show, unless that load came later.
-  void expand_group(Move& move) const;
+  void expand_group(FaderMove& move) const;
   [[nodiscard]] Cue take_due_moves(ShowFrame frame);
 
   NodeContext& context_;
@@ -90,8 +83,9 @@ class LevelCoalescer {
   ShowTime era_;
   InputTime last_move_;
   InputTime last_request_;
-  /// In the order of their times. No two without a group set the same layer of a surface.
-  std::vector<Move> pending_;
+  PendingMoves pending_;
+  /// When all pending moves were last limited, and the estimate's show time for that.
+  std::optional<InputTime> last_limit_;
   bool in_flight_ = false;
   bool has_time_change_ = false;
   std::int64_t request_count_ = 0;
