@@ -15,6 +15,13 @@ constexpr std::array<FrameRate, 8> kFrameRates{
 constexpr Duration kMinLead = 50ms;
 /// With a lead of 2 frames at 60 fps, it leaves 7.7 ms for the cue path.
 constexpr Duration kShortRenderWindow = 6ms;
+/// The timing checks allow for no queue, so a higher cost belongs in a scenario.
+constexpr Duration kMaxSeedPacketCost = 8us;
+
+/// None of the seeds that have found a bug without a packet cost is among these.
+bool has_packet_cost(std::uint64_t seed) {
+  return seed % 12 < 2;
+}
 
 struct ShowPlan {
   Rig rig;
@@ -24,6 +31,7 @@ struct ShowPlan {
   WorkloadOptions workload;
   FaultOptions faults;
   bool buffers_ticks = true;
+  Duration packet_cost{};
 };
 
 Rig draw_rig(Random& random) {
@@ -59,11 +67,15 @@ ShowPlan draw_plan(std::uint64_t seed) {
                      .triggered_percent = random.draw_element(std::array{0, 30, 90}),
                      // Rare faults leave intervals in which the strictest timing checks apply.
                      .mean_interval = random.draw_log_uniform_duration(60ms, 15s),
-                     .max_duration = random.draw_log_uniform_duration(50ms, 3s)}};
+                     .max_duration = random.draw_log_uniform_duration(50ms, 3s)},
+          .packet_cost = has_packet_cost(seed)
+                             ? random.draw_log_uniform_duration(500ns, kMaxSeedPacketCost)
+                             : Duration()};
 }
 
 void run_show(Simulation& simulation, const ShowPlan& plan) {
   auto& cluster = simulation.get_cluster();
+  cluster.get_network().get_queues().set_packet_cost(plan.packet_cost);
   Workload workload(cluster, plan.workload, plan.duration);
   FaultInjector injector(cluster, simulation.get_triggers(), plan.faults, plan.duration);
   cluster.start_processes();
