@@ -83,6 +83,19 @@ def test_console_flood_measures_only_the_quiet_console(cluster_directory):
     assert figures["other_flood_acked_per_s"] > 20
 
 
+def test_wide_arrays_measures_the_other_consoles(cluster_directory):
+    figures = run_scenario(cluster_directory, "wide_arrays", "--bursts", 1)
+    assert figures["cues"] == 25 + 12 + 1
+    assert 0 < figures["array_acked"] <= 3000
+
+
+def test_fader_load_moves_every_fader(cluster_directory):
+    figures = run_scenario(cluster_directory, "fader_load", "--duration", 1)
+    assert (figures["faders"], figures["cues"]) == (2 * 16, 3 * 50)
+    assert 2 * 16 <= figures["logged_moves"] <= figures["sent_moves"]
+    assert figures["osc_thread_pct"] > 0
+
+
 def test_full_show_fails_at_the_start_without_nft(cluster_directory):
     script = 'mount --bind /dev/null /usr/sbin/nft && exec "$@"'
     command = [

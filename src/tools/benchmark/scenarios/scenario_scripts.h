@@ -30,6 +30,10 @@ enum class LeaderFault : std::uint8_t { kKill, kPause, kIsolation };
 [[nodiscard]] BenchmarkResult run_sustained_rate(Benchmark& benchmark);
 [[nodiscard]] BenchmarkResult run_console_flood(Benchmark& benchmark);
 
+// traffic_scenarios.cpp
+[[nodiscard]] BenchmarkResult run_wide_arrays(Benchmark& benchmark);
+[[nodiscard]] BenchmarkResult run_fader_load(Benchmark& benchmark);
+
 // protocol_scenario.cpp
 [[nodiscard]] BenchmarkResult run_go_protocols(Benchmark& benchmark);
 
