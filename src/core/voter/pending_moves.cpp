@@ -10,6 +10,7 @@ std::size_t get_bucket_index(SurfaceId surface, const Action& action) {
 }  // namespace
 
 void PendingMoves::resolve_conflicts(FaderMove& move) {
+  is_changed_ = true;
   auto& surfaces = move.action.surfaces;
   if (move.group.empty()) {
     SurfaceSet(surfaces).visit_members([&](SurfaceId surface) {
@@ -100,6 +101,7 @@ void PendingMoves::compact_moves() {
   due_time_ = kDistantFuture;
   for (std::size_t index = 0; index < moves_.size(); ++index) index_move(index);
   compacted_count_ = moves_.size();
+  is_changed_ = false;
 }
 
 }  // namespace cuelock

@@ -48,12 +48,13 @@ class PendingMoves {
   /// Also rebuilds the index.
   void compact_moves();
   void compact_if_changed() {
-    if (moves_.size() != compacted_count_) compact_moves();
+    if (is_changed_) compact_moves();
   }
 
   /// New moves are appended, and the moves that they replace stay until the next compaction.
   std::vector<FaderMove> moves_;
   std::size_t compacted_count_ = 0;
+  bool is_changed_ = false;
   LocalTime due_time_ = kDistantFuture;
   std::vector<Bucket> by_fader_;
   /// By group name and layer.
