@@ -80,12 +80,16 @@ function getSurfaceName({ player }) {
  * Panic do not: they cancel them.
  */
 export class CommandSender {
+  /** From this page's panic until any console's panic or Stop has run, or this page restores. */
+  isPanicOutstanding = false;
   /**
    * The commands without a result, oldest first.
    * @type {Set<Command>}
    */
   #commands = new Set();
   #lastResultTime = -Infinity;
+  /** The end of the log at the last panic. A failover repeats the decisions before it. */
+  #panicIndex = 0;
   /** Mutes for the oldest panic that is not acknowledged; 0 if there is none. */
   #muteTimer = 0;
   #connection;
@@ -118,11 +122,16 @@ export class CommandSender {
 
   async sendPanic() {
     this.#cancelLoggedCommands();
+    this.isPanicOutstanding = true;
     const pressTime = performance.now();
+    this.#panicIndex = this.#connection.status?.last_index ?? 0;
     const sendMute = () => this.sendSinkCommand("/v1/mute", {}, pressTime);
     this.#muteTimer ||= setTimeout(sendMute, PANIC_MUTE_DELAY_MS);
     const result = await this.sendLoggedCommand("/v1/panic");
-    if (hasRun(result)) this.#cancelMute();
+    if (hasRun(result)) {
+      this.#cancelMute();
+      this.isPanicOutstanding = false;
+    }
     return result;
   }
 
@@ -134,6 +143,7 @@ export class CommandSender {
    */
   sendSinkCommand(path, body = {}, pressTime = performance.now()) {
     if (!body.player) this.#cancelMute();
+    if (path === "/v1/restore") this.isPanicOutstanding = false;
     for (const command of this.#commands) {
       command.isSuperseded ||= command.body.request_id
         ? command.path === "/v1/panic" && path === "/v1/restore"
@@ -155,6 +165,11 @@ export class CommandSender {
    * @param {Decision[]} decisions
    */
   handleDecisions(decisions) {
+    for (const decision of decisions) {
+      const isStop = decision.verb === "panic" || decision.verb === "stop";
+      if (isStop && hasRun(decision) && decision.log_index > this.#panicIndex)
+        this.isPanicOutstanding = false;
+    }
     for (const command of this.#listLoggedCommands()) {
       const decision = decisions.find(({ request_id }) => request_id === command.body.request_id);
       if (decision) this.#finishCommand(command, decision);

@@ -24,6 +24,19 @@ function formatTrigger(cue, previousCue) {
   return cue.pre_wait_frames > 0 ? `${trigger} +${cue.pre_wait_frames} f` : trigger;
 }
 
+/**
+ * The playhead after Prev or Next, which move by one chain.
+ * @param {ShowCue[]} cues
+ * @param {number} index
+ * @param {string} direction
+ */
+function findAdjacentChain(cues, index, direction) {
+  const step = direction === "next" ? 1 : -1;
+  let result = index + step;
+  while (cues[result] && (cues[result - 1]?.continuation ?? "none") !== "none") result += step;
+  return Math.max(0, Math.min(result, cues.length));
+}
+
 /** One list of the show. Its selection is local to this page; its playhead is the cluster's. */
 export class CueList {
   /** @type {ListStatus[]} */
@@ -33,6 +46,15 @@ export class CueList {
   #listName = sessionStorage.getItem("list") ?? "";
   #playheadIndex = 0;
   #selectedIndex = 0;
+  /** The log index of the load of the show that is displayed. */
+  #showIndex = 0;
+  /**
+   * The target of this page's last playhead move, until a status has its effect.
+   * @type {number | undefined}
+   */
+  #predictedIndex;
+  #sender;
+  #requestRender;
   #scroller;
   #decisionLog;
 
@@ -42,11 +64,15 @@ export class CueList {
    * @param {() => void} requestRender
    */
   constructor(sender, decisionLog, requestRender) {
+    this.#sender = sender;
+    this.#requestRender = requestRender;
     this.#decisionLog = decisionLog;
     this.#scroller = new VirtualScroller(getElement("cue-viewport"), requestRender);
     getElement("list-tabs").addEventListener("click", (event) => {
       const list = this.#lists[findChildIndex(getElement("list-tabs"), event)];
-      if (list) this.#listName = list.name;
+      if (!list) return;
+      this.#listName = list.name;
+      this.#predictedIndex = undefined;
       sessionStorage.setItem("list", this.#listName);
       requestRender();
     });
@@ -59,24 +85,44 @@ export class CueList {
       this.#moveSelection(event);
       requestRender();
     });
-    for (const [id, name, path] of [
-      ["set-playhead", "Playhead", "/v1/playhead"],
-      ["goto", "Go to", "/v1/goto"],
-    ]) {
-      bindSingleClick(id, () => {
-        const cue = this.#cues?.[this.#selectedIndex];
-        const fields = { list: this.#listName, cue_number: cue?.number };
-        if (cue) reportCommand(name, sender.sendLoggedCommand(path, fields));
+    for (const direction of ["previous", "next"]) {
+      getElement(direction).addEventListener("click", () => {
+        const index = this.getList()?.playhead_index ?? 0;
+        const target = this.#cues && findAdjacentChain(this.#cues, index, direction);
+        this.sendCommand("Playhead", `/v1/playhead/${direction}`, {}, target);
       });
     }
+    const getSelection = () => ({ cue_number: this.#cues?.[this.#selectedIndex].number });
+    bindSingleClick("set-playhead", () =>
+      this.sendCommand("Playhead", "/v1/playhead", getSelection(), this.#selectedIndex),
+    );
+    bindSingleClick("goto", () => this.sendCommand("Go to", "/v1/goto", getSelection()));
   }
 
   /**
-   * The list that GO operates.
+   * The list that GO operates, as it is displayed.
    * @returns {ListStatus | undefined}
    */
   getList() {
-    return this.#lists.find((list) => list.name === this.#listName) ?? this.#lists[0];
+    const list = this.#lists.find(({ name }) => name === this.#listName);
+    const index = this.#predictedIndex;
+    if (!list || index === undefined) return list;
+    return { ...list, playhead_index: index, next_cue: this.#cues?.[index] ?? null };
+  }
+
+  /**
+   * The command is refused unless the displayed show is still loaded.
+   * @param {string} name
+   * @param {string} path
+   * @param {object} fields
+   * @param {number} [targetIndex] Where it moves the playhead.
+   */
+  async sendCommand(name, path, fields, targetIndex) {
+    this.#predictedIndex = targetIndex;
+    this.#requestRender();
+    const body = { list: this.#listName, expected_show_index: this.#showIndex, ...fields };
+    const result = await reportCommand(name, this.#sender.sendLoggedCommand(path, body));
+    if (result.status !== "acknowledged") this.#predictedIndex = undefined;
   }
 
   /**
@@ -85,14 +131,19 @@ export class CueList {
    * @param {import("./main.js").Permissions} permissions
    */
   render(status, show, permissions) {
-    this.#lists = status.show?.lists ?? [];
-    this.#listName = this.getList()?.name ?? this.#listName;
+    const lists = status.show?.lists ?? [];
+    // Only in shows of one list is it certain which list replaces a renamed one.
+    if (lists.length === 1 && this.#lists.length <= 1) this.#listName = lists[0].name;
+    this.#lists = lists;
+    this.#showIndex = status.show?.log_index ?? 0;
+    this.#listName ||= this.#lists[0]?.name ?? "";
     renderChildren(getElement("list-tabs"), this.#lists, (tab, list) => {
       setText(tab, list.name);
       setAttribute(tab, "aria-pressed", list.name === this.#listName);
     });
 
     const cues = show?.lists.find((list) => list.name === this.#listName)?.cues;
+    if (cues !== this.#cues || this.#sender.isStatusCurrent()) this.#predictedIndex = undefined;
     const playheadIndex = this.getList()?.playhead_index ?? 0;
     if (cues !== this.#cues || playheadIndex !== this.#playheadIndex) {
       // Another console's GO must not change the cue that the operator has selected for Go to.
@@ -104,7 +155,7 @@ export class CueList {
       if (followsPlayhead) this.#selectRow(playheadIndex);
       else this.#scroller.revealRow(this.#clampIndex(playheadIndex));
     }
-    this.#renderRows(cues ?? [], status.show?.log_index ?? 0);
+    this.#renderRows(cues ?? []);
 
     const selectedCue = cues?.[this.#selectedIndex];
     for (const button of [getElement("set-playhead"), getElement("goto")]) {
@@ -113,14 +164,14 @@ export class CueList {
     }
   }
 
-  /** @param {ShowCue[]} cues @param {number} showIndex The log index of the show load. */
-  #renderRows(cues, showIndex) {
+  /** @param {ShowCue[]} cues */
+  #renderRows(cues) {
     const firstIndex = this.#scroller.getFirstIndex();
     const visibleCues = cues.slice(firstIndex, firstIndex + this.#scroller.getPageSize() + 1);
     renderChildren(getElement("cues"), visibleCues, (row, cue, rowIndex) => {
       const index = firstIndex + rowIndex;
       const [number, label, trigger, requested, assigned] = row.children;
-      const decision = this.#decisionLog.findDecision(this.#listName, cue.number, showIndex);
+      const decision = this.#decisionLog.findDecision(this.#listName, cue.number, this.#showIndex);
       setAttribute(row, "aria-current", index === this.#playheadIndex);
       setAttribute(row, "aria-selected", index === this.#selectedIndex);
       setText(number, cue.number);

@@ -26,6 +26,13 @@ export function bindShortcuts() {
     if (event.repeat || button.hasAttribute("disabled")) return;
     button.dispatchEvent(new MouseEvent("click", { shiftKey: event.shiftKey }));
   });
+  // A clicked button must not take the focus, or Enter would repeat its command.
+  document.addEventListener("mousedown", (event) => {
+    const target = /** @type {Element} */ (event.target);
+    if (!target.closest("button:not(.tile)") || target.closest("dialog")) return;
+    event.preventDefault();
+    if (document.activeElement instanceof HTMLElement) document.activeElement.blur();
+  });
   document.addEventListener("keydown", suppressSpace);
   document.addEventListener("keyup", suppressSpace);
 }

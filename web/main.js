@@ -76,7 +76,7 @@ function startConsole(token, consoleName) {
   const cueList = new CueList(sender, decisionLog, requestRender);
   const wall = new SurfaceWall(requestRender);
   const inspector = new SurfaceInspector(sender);
-  const transport = new Transport(sender);
+  const transport = new Transport(sender, cueList);
   const performanceControls = new PerformanceControls(sender);
   bindShortcuts();
 
@@ -91,7 +91,7 @@ function startConsole(token, consoleName) {
       cueList.render(status, show, permissions);
       wall.render(status);
       inspector.render(status, welcome.rig, wall.selectedIndex, permissions);
-      transport.render(status, cueList.getList(), permissions);
+      transport.render(status, permissions);
       performanceControls.render(status, permissions);
       decisionLog.render();
       renderHeader(status, welcome.rig, show, wall.isMoving, cueList.getList());

@@ -12,6 +12,19 @@ import { reportCommand } from "./feedback.js";
 /** A restore that has not been sent within this time is left to the operator. */
 const RESTORE_TIMEOUT_MS = 3000;
 
+/** The message of the mute banner and the label of its button, by the cause of the mute. */
+const MUTE_TEXTS = {
+  mute: ["Every output is black. Playback continues behind the mute.", "Restore outputs"],
+  restart: [
+    "The whole rig has restarted with its state intact. Resume, or start a new performance.",
+    "Resume",
+  ],
+  panic: [
+    "The panic has not run, so its clips still play behind the mute. Press Panic again.",
+    "Show them again",
+  ],
+};
+
 /** The mute banner, and the dialog that starts or ends a performance. */
 export class PerformanceControls {
   #afterRestart = false;
@@ -47,13 +60,10 @@ export class PerformanceControls {
       this.#restoreOutputs();
     }
     setVisible(getElement("mute-banner"), status.muted);
-    setText(
-      getElement("mute-message"),
-      this.#afterRestart
-        ? "The whole rig has restarted with its state intact. Resume, or start a new performance."
-        : "Every output is black. Playback continues behind the mute.",
-    );
-    setText(getElement("restore"), this.#afterRestart ? "Resume" : "Restore outputs");
+    const restartOrMute = this.#afterRestart ? "restart" : "mute";
+    const [message, label] = MUTE_TEXTS[this.#sender.isPanicOutstanding ? "panic" : restartOrMute];
+    setText(getElement("mute-message"), message);
+    setText(getElement("restore"), label);
     setVisible(getElement("new-performance"), this.#afterRestart);
     setVisible(getElement("restart-note"), this.#afterRestart);
     setEnabled(getElement("restore"), permissions.sinkCommands && status.muted);

@@ -30,22 +30,23 @@ function bindConfirmedClick(id, runCommand) {
 export class Transport {
   /** @type {Status | undefined} */
   #status;
-  /** @type {ListStatus | undefined} */
-  #list;
   #lastGoTime = -Infinity;
   #goPending = false;
   #sender;
+  #cueList;
 
-  /** @param {import("./command_sender.js").CommandSender} sender */
-  constructor(sender) {
+  /**
+   * @param {import("./command_sender.js").CommandSender} sender
+   * @param {import("./cue_list.js").CueList} cueList
+   */
+  constructor(sender, cueList) {
     this.#sender = sender;
+    this.#cueList = cueList;
     getElement("go").addEventListener("click", () => this.#sendGo());
-    for (const direction of ["previous", "next"]) {
-      getElement(direction).addEventListener("click", () =>
-        this.#sendListCommand("Playhead", `/v1/playhead/${direction}`),
-      );
-    }
-    bindSingleClick("back", () => this.#sendListCommand("Back", "/v1/back"));
+    bindSingleClick("back", () => {
+      const expected_playhead_index = cueList.getList()?.playhead_index;
+      cueList.sendCommand("Back", "/v1/back", { expected_playhead_index });
+    });
     bindSingleClick("pause", () => {
       if (this.#status?.paused) this.#sendCommand("Resume", "/v1/resume");
       else this.#sendCommand("Pause", "/v1/pause");
@@ -63,13 +64,13 @@ export class Transport {
 
   /**
    * @param {Status} status
-   * @param {ListStatus | undefined} list
    * @param {import("./main.js").Permissions} permissions
    */
-  render(status, list, permissions) {
+  render(status, permissions) {
     this.#status = status;
-    this.#list = list;
-    const emptyLabel = list ? "End of list" : status.show ? "No show loaded" : "No voter";
+    const list = this.#cueList.getList();
+    const missingListLabel = status.show?.lists.length ? "Select a list" : "No show loaded";
+    const emptyLabel = list ? "End of list" : status.show ? missingListLabel : "No voter";
     setText(getElement("next-number"), list?.next_cue?.number ?? "");
     setText(getElement("next-label"), list?.next_cue?.label ?? emptyLabel);
     setText(getElement("pause").children[0], status.paused ? "Resume" : "Pause");
@@ -77,23 +78,21 @@ export class Transport {
     setText(getElement("chase").children[0], status.chase_armed ? "Disarm" : "Arm");
     setAttribute(getElement("mute"), "data-lit", status.muted);
     setEnabled(getElement("go"), permissions.loggedCommands && Boolean(list?.next_cue));
-    for (const id of ["previous", "next", "back", "pause", "chase", "stop"]) {
+    for (const id of ["previous", "next", "back"])
+      setEnabled(getElement(id), permissions.loggedCommands && Boolean(list));
+    for (const id of ["pause", "chase", "stop"])
       setEnabled(getElement(id), permissions.loggedCommands);
-    }
     for (const id of ["mute", "panic"]) setEnabled(getElement(id), permissions.emergencyCommands);
   }
 
-  /** @param {string} name @param {string} path @param {{list?: string}} [fields] */
-  #sendCommand(name, path, fields) {
-    return reportCommand(name, this.#sender.sendLoggedCommand(path, fields));
-  }
-
   /** @param {string} name @param {string} path */
-  #sendListCommand(name, path) {
-    return this.#sendCommand(name, path, { list: this.#list?.name });
+  #sendCommand(name, path) {
+    return reportCommand(name, this.#sender.sendLoggedCommand(path));
   }
 
   async #sendGo() {
+    const shownCue = this.#cueList.getList()?.next_cue;
+    if (!shownCue) return;
     // An operator who sees no reaction presses again, and does not mean the following cue.
     if (this.#goPending) {
       showFeedback("warning", "GO ignored: the previous GO has no result yet");
@@ -102,10 +101,7 @@ export class Transport {
     } else {
       this.#lastGoTime = performance.now();
       this.#goPending = true;
-      // GO fires only the cue that is shown, unless this page may just have moved the playhead.
-      const shownCue = this.#sender.isStatusCurrent() ? this.#list?.next_cue : undefined;
-      const fields = { list: this.#list?.name, expected_cue_number: shownCue?.number };
-      await this.#sendCommand("GO", "/v1/go", fields);
+      await this.#cueList.sendCommand("GO", "/v1/go", { expected_cue_number: shownCue.number });
       this.#goPending = false;
     }
   }

@@ -12,7 +12,7 @@ another cue. A console group's copies are matched before that check.
 **Rejected.** The first fix sent the cue's number. A page with an outdated status then fired a cue again and moved the
 playhead back.
 
-**Cost.** A new field of requests in cue log 4. For about 300 ms after the page's previous command, GO has no condition.
+**Cost.** A new field of requests in cue log 4. The guard had [gaps](console-fires-cue-not-shown.md).
 
 **Test.** `test_go_fires_no_cue_if_the_page_shows_an_outdated_playhead`,
 `CutOffVoterTest.GoForAnOutdatedPlayheadFiresNothingAndRaisesNoAlarm`

@@ -43,10 +43,11 @@ enum class RefusalReason : std::uint8_t {
   kAssetInUse = 15,           ///< See Reply::dependent_cue.
   kAmbiguousRetry = 16,       ///< It may be a retry of a request of the previous performance.
   kUnknownGroup = 17,         ///< A load has removed a surface group that the request names.
-  kPlayheadMoved = 18,        ///< See Request::expected_cue_number.
+  kPlayheadMoved = 18,        ///< One of the `expected_` fields of a command differs.
   kCancelledByPanic = 19,     ///< It arrived before a panic, but reached the leader after it.
   kPanicSuperseded = 20,      ///< Playback has started since the arrival of a delayed panic.
   kAssetIndexConflict = 21,   ///< It gives another name to an asset index that is in use.
+  kShowChanged = 22,          ///< The Request::expected_show_index of a show part differs.
 
   // Not final: decided by one voter before it forwarded the request.
   kNoQuorum = 128,

@@ -106,7 +106,11 @@ Result<> validate_request(const Request& request, const Rig& rig) {
           validate_ranges({{"at_frame", request.at_frame.value_or(ShowFrame()).value,
                             rig.frame_rate.count_frames(kMaxShowTime)},
                            {"delay_frames", request.delay_frames.value_or(0), kMaxFrameCount},
-                           {"max_delay_frames", request.max_delay_frames, kMaxFrameCount}});
+                           {"max_delay_frames", request.max_delay_frames, kMaxFrameCount},
+                           {"expected_show_index",
+                            request.expected_show_index.value_or(LogIndex()).value, INT64_MAX},
+                           {"expected_playhead_index", request.expected_playhead_index.value_or(0),
+                            kMaxShowActionCount}});
       !result) {
     return result;
   }
@@ -142,6 +146,10 @@ std::uint64_t compute_expanded_fingerprint(const Request& request) {
   auto hash = hash_integers(request.command.index(), request.at_frame.value_or(ShowFrame(-1)).value,
                             request.delay_frames.value_or(-1), request.max_delay_frames);
   if (!request.expected_cue_number.empty()) hash = hash_bytes(request.expected_cue_number, hash);
+  if (request.expected_show_index || request.expected_playhead_index) {
+    hash = hash_integers(hash, request.expected_show_index.value_or(LogIndex(-1)).value,
+                         request.expected_playhead_index.value_or(-1));
+  }
   std::visit(
       Overloaded{
           [&](const Cue& cue) { hash = hash_actions(cue.actions, hash); },

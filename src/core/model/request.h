@@ -103,6 +103,10 @@ struct Request {
   /// For each play action up to the last one of a staged asset, the hash of the name that was
   /// requested, or 0 for an initial asset. It is not part of the fingerprint.
   std::vector<std::uint32_t> asset_name_hashes;
+  /// A transport command or a show part is refused unless the last load ended at this index.
+  std::optional<LogIndex> expected_show_index;
+  /// A transport command is refused unless the playhead of its first list is at this cue index.
+  std::optional<std::int64_t> expected_playhead_index;
 
   [[nodiscard]] bool is_immediate() const { return !at_frame && !delay_frames; }
   bool operator==(const Request&) const = default;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "sequencer/asset_index_check.h"
 #include "sequencer/panic_order.h"
@@ -175,6 +176,23 @@ std::optional<Refusal> refuse_duplicate(StampedRequest& stamped,
   return Refusal{RefusalReason::kDuplicateGo};
 }
 
+bool has_expected_show(const Request& request, const StampInputs& inputs) {
+  const auto index = inputs.state_machine.get_state().shows.get_loaded()->get_index();
+  return request.expected_show_index.value_or(index) == index;
+}
+
+bool has_expected_playhead(const Request& request, const ResolvedOperation& operation,
+                           const ShowInputs& inputs) {
+  if (!request.expected_cue_number.empty() && operation.cue_number != request.expected_cue_number)
+    return false;
+  if (!request.expected_playhead_index) return true;
+  const auto* list = inputs.show.find_list(operation.list);
+  return list != nullptr &&
+         std::cmp_equal(
+             inputs.show.find_playhead(*list, inputs.transport.get_list(list->name).playhead),
+             *request.expected_playhead_index);
+}
+
 // Each stamp_command sets the fields of `stamped` that depend on the command, or refuses it.
 
 std::optional<Refusal> stamp_command(const Cue& cue, StampedRequest& stamped,
@@ -213,18 +231,20 @@ std::optional<Refusal> stamp_command(const MediaSwitch& media, StampedRequest& s
 
 std::optional<Refusal> stamp_command(const TransportCommand& command, StampedRequest& stamped,
                                      const StampInputs& inputs) {
-  auto resolution = resolve_command(command, inputs.state_machine.get_show_inputs());
+  if (!has_expected_show(stamped.request, inputs)) return Refusal{RefusalReason::kPlayheadMoved};
+  const auto show_inputs = inputs.state_machine.get_show_inputs();
+  auto resolution = resolve_command(command, show_inputs);
   if (!resolution) return Refusal{resolution.error()};
-  if (const auto& expected = stamped.request.expected_cue_number;
-      !expected.empty() && resolution->operations.front().cue_number != expected)
+  if (!has_expected_playhead(stamped.request, resolution->operations.front(), show_inputs))
     return Refusal{RefusalReason::kPlayheadMoved};
   stamped.resolution = std::make_shared<Resolution>(*std::move(resolution));
   skip_surfaces(stamped, inputs);
   return find_asset_refusal(stamped, inputs);
 }
 
-std::optional<Refusal> stamp_command(const ShowPart& part, StampedRequest& /*stamped*/,
+std::optional<Refusal> stamp_command(const ShowPart& part, StampedRequest& stamped,
                                      const StampInputs& inputs) {
+  if (!has_expected_show(stamped.request, inputs)) return Refusal{RefusalReason::kShowChanged};
   if (inputs.state_machine.get_state().shows.can_accept(part)) return std::nullopt;
   return Refusal{RefusalReason::kShowLoadInterrupted};
 }

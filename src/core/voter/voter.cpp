@@ -372,6 +372,8 @@ ClusterStatus Voter::get_status() const {
   if (status.leader) status.healthy_voters = raft_.get_healthy_voters();
   status.clock_error = get_clock_error().value_or(Duration());
   if (!status.presenting) {
+    // The sink adopts this register when it returns.
+    status.mute = command_client_.get_mute_write().value;
     for (auto& surface : status.surfaces) surface.on_air = surface.standby = std::nullopt;
   }
   // A voter that cannot send still hears the leader, and learns from it that it is not heard.

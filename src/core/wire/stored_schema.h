@@ -40,7 +40,8 @@ CUELOCK_CUSTOM_SCHEMA(Request) {
   visitor.template visit_alternative<MediaSwitch>(9, model.command);
   visitor.template visit_alternative<TransportCommand>(10, model.command);
   visitor.template visit_alternative<ShowPart>(11, model.command);
-  CUELOCK_FIELDS(12, group_references, protects_layers, expected_cue_number, asset_name_hashes)
+  CUELOCK_FIELDS(12, group_references, protects_layers, expected_cue_number, asset_name_hashes,
+                 expected_show_index, expected_playhead_index)
 }
 
 CUELOCK_SCHEMA(Layer, asset, frame_count, loop, paused, suspended, fade_suspended, anchor_frame,

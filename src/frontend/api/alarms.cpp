@@ -149,9 +149,10 @@ void add_miss_alarms(const RecentMisses& misses, const Rig& rig, std::vector<Ala
 
 void add_mute_alarm(MuteState mute, std::vector<Alarm>& alarms) {
   if (mute == MuteState::kRequested) {
-    alarms.push_back({"muted",
-                      "Every output is black, after a mute or a panic that was not acknowledged in "
-                      "time. Run `cuelock restore` to show the picture."});
+    alarms.push_back(
+        {"muted",
+         "Every output is black, and playback continues behind the mute. If a panic caused it, "
+         "repeat the panic until it is acknowledged. Only then run `cuelock restore`."});
   } else if (mute == MuteState::kOrderUnknown) {
     alarms.push_back(
         {"muted_order_unknown",

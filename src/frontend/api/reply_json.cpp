@@ -83,7 +83,7 @@ constexpr auto kReasons = std::to_array<ReasonDescription>({
      "A show load has removed a surface group that the request names. Check it against `cuelock "
      "show export`, then send it with a new request_id."},
     {RefusalReason::kPlayheadMoved, "playhead_moved", 409,
-     "Another command has moved the playhead from the expected cue, so this GO fired nothing."},
+     "Another command has moved the playhead or loaded a show, so this one fired nothing."},
     {RefusalReason::kCancelledByPanic, "cancelled_by_panic", 409,
      "A panic arrived after this request and ran first. If you still need the request, send it "
      "with a new request_id."},
@@ -94,6 +94,10 @@ constexpr auto kReasons = std::to_array<ReasonDescription>({
      "A media version that was staged without the earlier ones gives another name to an asset "
      "index of the active version or the loaded show. Copy `versions/` to this voter from a "
      "machine that has the active version, then use a new request_id."},
+    {RefusalReason::kShowChanged, "show_changed", 409,
+     "The file was edited from an export of another show than the loaded one, whose changes it "
+     "would discard. Repeat the edit in a new export, or load it with `--force` or without "
+     "base_revision."},
     {RefusalReason::kNoQuorum, "no_quorum", 503,
      "This voter cannot reach a leader. Retry on another voter with the same request_id."},
     {RefusalReason::kSinkUnavailable, "sink_unavailable", 503,

@@ -193,6 +193,12 @@ Result<Request> decode_body(const Route& route, JsonElement json, const NameInde
   request.group_references = std::move(resolver.references);
   if (route.endpoint == Endpoint::kVerb && route.verb == TransportVerb::kGo)
     request.expected_cue_number = read_cue_number(reader, route.verb, "expected_cue_number");
+  if (route.endpoint == Endpoint::kVerb && route.verb == TransportVerb::kBack)
+    request.expected_playhead_index = reader.read_optional<std::int64_t>("expected_playhead_index");
+  if (route.endpoint == Endpoint::kVerb && uses_list(route.verb)) {
+    if (const auto index = reader.read_optional<std::int64_t>("expected_show_index"))
+      request.expected_show_index = LogIndex(*index);
+  }
   request.request_id = defaults.request_id.empty() || reader.has_field("request_id")
                            ? reader.read_string("request_id")
                            : defaults.request_id;

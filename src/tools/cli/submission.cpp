@@ -21,10 +21,11 @@ Result<Reply> submit_or_mute(const ClusterClient& client, const Request& panic) 
   const auto reply =
       std::async(std::launch::async, [&] { return client.submit_request(panic); }).share();
   if (reply.wait_for(kPanicTimeout) != std::future_status::ready || !is_acknowledged(reply.get())) {
-    print_error(fmt::format("the panic was not acknowledged within {} ms, {}", kPanicTimeout / 1ms,
-                            is_acknowledged(client.send_sink_command(SinkVerb::kMute))
-                                ? "so the outputs are muted; `cuelock restore` ends that"
-                                : "and the sink did not confirm a mute"));
+    print_error(fmt::format(
+        "the panic was not acknowledged within {} ms, {}", kPanicTimeout / 1ms,
+        is_acknowledged(client.send_sink_command(SinkVerb::kMute))
+            ? "so the outputs are muted; run `cuelock restore` once a panic is acknowledged"
+            : "and the sink did not confirm a mute"));
   }
   return reply.get();
 }

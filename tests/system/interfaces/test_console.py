@@ -245,11 +245,17 @@ def wait_for_page_frames(page, frame_count):
     wait_until(lambda: int(page.get_text("#show-frame")) >= expected_frame, "later statuses")
 
 
-def load_lists(cluster, label):
+def load_lists(cluster, label, names=("main", "encore")):
     cues = ", ".join(f"{{ number = {number}, label = '{label}' }}" for number in range(1, 6))
-    lists = ", ".join(f"{{ name = '{name}', cues = [{cues}] }}" for name in ("main", "encore"))
+    lists = ", ".join(f"{{ name = '{name}', cues = [{cues}] }}" for name in names)
     show_file = f"version = 1\nlists = [{lists}]"
     assert cluster.send_http_request("voter-0", "POST", "/v1/show", show_file)[0] == 200
+
+
+def freeze_show_status(page):
+    page.wait_for_text("#cues", "1")
+    page.driver.execute_script(FREEZE_PLAYHEADS_SCRIPT)
+    wait_until(lambda: page.driver.execute_script("return window.frozenShow"), "a status")
 
 
 def test_shift_space_does_not_press_the_focused_button(page):
@@ -336,13 +342,88 @@ def test_finished_restore_leaves_no_copy_in_transit(cluster, page):
 
 
 def test_go_fires_no_cue_if_the_page_shows_an_outdated_playhead(cluster, page):
-    page.wait_for_text("#next-number", "1")
-    page.driver.execute_script(FREEZE_PLAYHEADS_SCRIPT)
-    wait_until(lambda: page.driver.execute_script("return window.frozenShow"), "a status")
+    freeze_show_status(page)
     assert post_command(cluster, "/v1/go", {})["status"] == "acknowledged"
     page.click_button("#go")
     page.wait_for_text("#feedback", "playhead moved")
     assert [cue["cue_number"] for cue in export_cues(cluster)] == ["1"]
+
+
+def test_go_behind_the_pages_own_move_fires_only_the_shown_cue(cluster, page):
+    freeze_show_status(page)
+    post_command(cluster, "/v1/playhead", {"cue_number": 10})
+    page.driver.execute_script(HOLD_REQUEST_SCRIPT, "/v1/playhead/next", True)
+    page.click_button("#next")
+    page.click_button("#go")
+    page.driver.execute_async_script(DELIVER_GO_SCRIPT)
+    page.wait_for_text("#feedback", "GO refused: playhead moved")
+    assert export_cues(cluster) == []
+
+
+@pytest.mark.parametrize("button", ["#go", "#goto", "#back"])
+def test_command_for_a_replaced_show_fires_nothing(cluster, page, button):
+    freeze_show_status(page)
+    load_lists(cluster, "Other")
+    page.click_button(button)
+    page.wait_for_text("#feedback", "playhead moved")
+
+
+def test_back_fires_nothing_if_the_page_shows_an_outdated_playhead(cluster, page):
+    freeze_show_status(page)
+    post_command(cluster, "/v1/playhead", {"cue_number": 10})
+    page.click_button("#back")
+    page.wait_for_text("#feedback", "playhead moved")
+    assert export_cues(cluster) == []
+
+
+def test_renamed_list_disables_go_until_a_list_is_selected(cluster, page):
+    load_lists(cluster, "Song", ["encore", "renamed"])
+    page.wait_for_text("#next-label", "Select a list")
+    assert not any(page.find_element(button).is_enabled() for button in ("#go", "#back"))
+    page.click_button("#list-tabs > :nth-child(2)")
+    press_go(page, 1)
+    assert [cue["list"] for cue in export_cues(cluster)] == ["renamed"]
+
+
+def test_enter_does_not_repeat_a_clicked_button(page):
+    page.driver.execute_script(HOLD_REQUEST_SCRIPT, None)
+    page.click_button("#next")
+    page.press_keys(Keys.ENTER)
+    page.click_button("#pause")
+    page.wait_for_text("#feedback", "Pause: frame")
+    script = "return requests.map(({ body }) => body.request_id)"
+    assert len(set(page.driver.execute_script(script))) == 2
+
+
+def test_refused_panic_asks_for_another_panic(cluster, page):
+    cluster.end_nodes(cluster.voters[1:], signal.SIGKILL)
+    page.wait_for_text("#nodes", "voter-0No quorum")
+    page.press_keys(Keys.BACKSPACE, shift=True)
+    page.wait_for_text("#mute-banner", "Press Panic again")
+    page.wait_for_text("#alarms", "repeat the panic until it is acknowledged")
+    cluster.start_nodes(cluster.voters[1:])
+    cluster.wait_for_redundancy()
+    assert post_command(cluster, "/v1/panic", {})["status"] == "acknowledged"
+    page.wait_for_text("#mute-banner", "Restore outputs")
+
+
+def test_mute_while_the_sink_is_down_is_shown_and_can_be_withdrawn(cluster, page):
+    cluster.end_nodes(["sink"], signal.SIGKILL)
+    page.wait_for_text("#nodes", "sinkUnreachable")
+    page.click_button("#mute")
+    page.click_button("#restore")
+    page.wait_until_hidden("#mute-banner")
+    cluster.start_nodes(["sink"])
+    page.wait_for_text("#cluster-state", "Show safe")
+
+
+def test_older_result_does_not_replace_that_of_a_panic(page):
+    page.driver.execute_script(HOLD_REQUEST_SCRIPT, "/v1/takeover", True)
+    page.click_button("#takeover")
+    page.press_keys(Keys.BACKSPACE, shift=True)
+    page.wait_for_text("#feedback", "Panic: frame")
+    page.driver.execute_async_script(DELIVER_GO_SCRIPT)
+    assert "Panic: frame" in page.get_text("#feedback")
 
 
 def test_drained_player_is_not_returned_by_a_drain_of_its_partner(page):

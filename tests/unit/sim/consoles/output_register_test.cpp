@@ -38,6 +38,20 @@ TEST_F(OutputRegisterTest, EmptySinkInheritsAMuteThatAVoterKnowsOnlyFromItsAckno
   EXPECT_TRUE(muted_);
 }
 
+TEST_F(OutputRegisterTest, MuteWhileTheSinkIsDownIsReportedAndCanBeWithdrawn) {
+  kill_nodes({sink_});
+  advance_time(1s);
+  for (const auto verb : {SinkVerb::kMute, SinkVerb::kRestore}) {
+    cluster_->submit_sink_command(get_leader(), {verb});
+    advance_time(200ms);
+    for (const auto voter : voters_)
+      EXPECT_EQ(get_status(voter).mute != MuteState::kOff, verb == SinkVerb::kMute);
+  }
+  start_nodes({sink_});
+  advance_time(1s);
+  EXPECT_FALSE(muted_);
+}
+
 TEST_F(OutputRegisterTest, FailingDiskDoesNotPreventAnAcknowledgement) {
   get_disk(sink_).fail_writes();
   EXPECT_THAT(send_sink_command(SinkVerb::kMute), is_acknowledged());
