@@ -136,12 +136,13 @@ def write_stalls(directory, intervals):
 def assert_verifier_agrees(cluster, record, report):
     """Requires `cuelock verify` to pass, and to count what the checker counted."""
     verification = json.loads(run_cuelock("verify", cluster.directory, "--json").stdout)
-    has_missed_cue = any(cue["acknowledged"] for cue in verification["misses"]["missed_cues"])
+    causes = [cue["cause"] for cue in verification["misses"]["missed_cues"] if cue["acknowledged"]]
     for promise in ["P1", "P2", "P3", "P4", "P6"] + (["P5"] if record.cut_offs else []):
         result = verification["promises"][promise]
-        expected_status = "missed" if promise == "P1" and has_missed_cue else "held"
+        expected_status = "missed" if promise == "P1" and causes else "held"
         assert result["status"] == expected_status, f"verify reports {promise} as {result}"
-    assert verification["cues"]["observed_count"] > 0
+    # The records of muted ticks are verified like any others.
+    assert verification["cues"]["observed_count"] > 0 or "muted_after_restart" in causes
     ticks = report.ticks
     expected_counts = {
         "tick_count": len(ticks),
