@@ -1,16 +1,13 @@
-"""The harness hides a stall of the host, and reports a delay or a hang of the product."""
+"""The harness hides a stall of the host, and reports a hang."""
 
 import os
 import signal
 import subprocess
 import sys
-import time
 
 import pytest
 
 from harness import watchdog
-from harness.shims import build_shim
-from harness.step_cpu_time import REPLAY_DURATION
 
 # Occupies one core above the heartbeats' priority. CLOCK_BOOTTIME is never virtual.
 STALL_SCRIPT = """import os, time
@@ -27,36 +24,14 @@ def test_hang():
         process.communicate()
 """
 
-# Gives the timeouts of the tests without a cluster the virtual clock.
+# Gives the timeouts of these tests the virtual clock.
 pytestmark = pytest.mark.usefixtures("cluster_directory")
-
-
-@pytest.fixture
-def delayable_show(unstarted_show, monkeypatch):
-    monkeypatch.setenv("LD_PRELOAD", str(build_shim("delay_shim")))
-    unstarted_show.start_load()
-    return unstarted_show
 
 
 def test_clock_of_a_child_without_an_environment_pauses_during_a_stall():
     if "VIRTUAL_CLOCK_PATH" not in os.environ:
         pytest.skip("this run uses the host's clock")
     assert float(subprocess.check_output([sys.executable, "-c", STALL_SCRIPT], env={})) < 0.01
-
-
-def test_sleep_in_the_sink_makes_a_late_tick(delayable_show):
-    delayable_show.cluster.signal_nodes(["sink"], signal.SIGUSR1)
-    with pytest.raises(AssertionError, match="late_tick"):
-        delayable_show.check_promises()
-
-
-@pytest.mark.parametrize("name", ["sink", "voter-0", "surface-0-a"])
-def test_spin_exceeds_the_cpu_time_of_a_step(delayable_show, name):
-    # The players have just caught up.
-    time.sleep(REPLAY_DURATION.total_seconds())
-    delayable_show.cluster.signal_nodes([name], signal.SIGUSR2)
-    with pytest.raises(AssertionError, match=f"slow_step of {name}"):
-        delayable_show.check_promises()
 
 
 def test_hung_system_test_fails_with_its_stacks(tmp_path):

@@ -12,30 +12,37 @@ MAX_STEP_CPU_US = 33_333
 # running thread. A thread that really computes is preempted by a heartbeat every millisecond.
 MAX_CPU_US_PER_PREEMPTION = 2_000
 SLOW_STEP_PATTERN = re.compile(r"event=slow_step cpu_us=(\d+) preemptions=(\d+)")
-# A voter or a player replays its history in these steps. Its peers serve meanwhile.
-REPLAY_PATTERN = re.compile(r"event=(ledger_rebuilt|ledger_checkpoint_restored|player_caught_up)")
-REPLAY_DURATION = timedelta(milliseconds=250)
+# The sink and the players replay the history between their start and these events. No tick depends
+# on those steps, or on the ones in which a player then prepares its first frames.
+RECOVERY_END_PATTERN = re.compile(r"event=(presentation_started|player_caught_up)")
+RECOVERY_MARGIN = timedelta(milliseconds=250)
 
 
 def parse_log_time(line):
     return datetime.fromisoformat(line[1 : line.index("]")])
 
 
-def list_slow_steps(log_path):
-    """Yields the CPU time in microseconds of each logged step that is not part of a replay."""
-    replay_end = datetime.min
+def list_slow_steps(log_path, is_voter):
+    """Yields the CPU time in microseconds of each logged step outside a recovery."""
+    recovery_end = datetime.min
     for line in log_path.read_text(errors="replace").splitlines():
-        if REPLAY_PATTERN.search(line):
-            replay_end = parse_log_time(line) + REPLAY_DURATION
-        elif (step := SLOW_STEP_PATTERN.search(line)) and parse_log_time(line) > replay_end:
+        if "] started on " in line and not is_voter:
+            recovery_end = datetime.max
+        elif RECOVERY_END_PATTERN.search(line):
+            recovery_end = parse_log_time(line) + RECOVERY_MARGIN
+        elif (step := SLOW_STEP_PATTERN.search(line)) and parse_log_time(line) > recovery_end:
             cpu_us, preemption_count = map(int, step.groups())
             yield min(cpu_us, (preemption_count + 1) * MAX_CPU_US_PER_PREEMPTION)
 
 
-def check_step_cpu_time(cluster):
-    """Returns the CPU time of the longest step in microseconds, or 0 if none was logged."""
-    paths = (cluster.directory / "logs").glob("*.log")
-    steps = [(cpu_us, path.stem) for path in paths for cpu_us in list_slow_steps(path)]
+def check_step_cpu_time(cluster, names):
+    """Returns the CPU time of the longest step of `names` in microseconds, or 0 if none is slow."""
+    steps = [
+        (cpu_us, name)
+        for name in names
+        if (path := cluster.get_log_path(name)).exists()
+        for cpu_us in list_slow_steps(path, name in cluster.voters)
+    ]
     cpu_us, name = max(steps, default=(0, None))
     assert cpu_us <= MAX_STEP_CPU_US, f"slow_step of {name}: {cpu_us} us of CPU time"
     return cpu_us
