@@ -8,7 +8,7 @@ describes the tools that now do.
 
 ## Baseline
 
-The cue path of release 0.2.0, at 8ce553a. 48 surfaces, default settings, 16 cores of a 32-core virtual machine that
+The cue path of release 0.2.0, at 8ce553a, with the arrays of 95807b0 for 14,000 cues/s. 48 surfaces, default settings, 16 cores of a 32-core virtual machine that
 was compiling throughout. One run per row. Every run passed verification.
 
 | Network and load | Cues | On time, % | On their frame, % | Worst, ms | Ran per s | Not acknowledged | Blanks | Takeovers | Reschedules | Sink in + out | Steal, % |
@@ -57,8 +57,8 @@ trip of 2.33 ms and a sync of 0.50 ms. In the others they were 2.3 to 2.7 and 0.
 | `FeedUpdate` out | | 70 | 107 | 239 | 238 |
 | `FrameRecord` in, `RecordRequest` out | | 98, 13 | 99, 3 | 106, 43 | 107, 62 |
 
-Every role mostly waits. In a stream the sink's host handles 45,000 to 47,000 of its 50,000 packets a second, two thirds of them
-reminders and reports, so a hold takes 6 to 7 ms to the sink instead of 1.2. No surface is slow: 47 or 48 were last at some time,
+Every role mostly waits. In a stream the sink's host handles 45,000 to 47,000 of its 50,000 packets a second, 70% of them
+`FeedUpdate` and `PlayerReport`, so a hold takes 6 to 7 ms to the sink instead of 1.2. No surface is slow: 47 or 48 were last at some time,
 and none for more than 5% of the cues. Half of a burst's time to its release passes before it is stamped. From the outcome to
 the reply takes another 10 to 18 ms.
 
