@@ -3,22 +3,25 @@
 namespace cuelock {
 namespace {
 
-/// A pipe has 16 pages, and a write that does not fit the last one starts the next.
-constexpr std::size_t kMinFullPipeBytes = 32'768;
 constexpr Duration kMaxJitter = 25ms;
 constexpr Duration kSettlingTime = 100ms;
+/// An origin that moves back by more within kSettlingTime shows that the writer is catching up.
+constexpr Duration kMaxSettlingGain = 5ms;
 
 }  // namespace
 
-std::optional<LocalTime> CaptureClock::observe_read(std::size_t byte_count, Duration position,
-                                                    LocalTime arrival) {
+std::optional<LocalTime> CaptureClock::observe_read(Duration position, LocalTime arrival) {
   const auto origin = arrival - position;
-  const bool stepped = abs(origin - origin_.value_or(origin)) > kMaxJitter;
-  if (stepped && (settling_ || byte_count >= kMinFullPipeBytes))
-    settling_end_ = arrival + kSettlingTime;
-  settling_ = arrival < settling_end_;
-  if (stepped || !settling_) origin_ = origin;
-  return settling_ ? std::nullopt : origin_;
+  if (!origin_ || abs(origin - *origin_) > kMaxJitter) {
+    if (!candidate_origin_ || origin < *candidate_origin_ - kMaxSettlingGain ||
+        origin > *candidate_origin_ + kMaxJitter) {
+      candidate_origin_ = origin;
+      candidate_time_ = arrival;
+    }
+    if (arrival - candidate_time_ < kSettlingTime) return std::nullopt;
+  }
+  candidate_origin_.reset();
+  return origin_ = origin;
 }
 
 }  // namespace cuelock

@@ -8,6 +8,9 @@ namespace {
 /// Each bit takes at least one sample, so the queue holds all the frames of one block.
 constexpr std::size_t kBlockSampleCount = 1024;
 constexpr int kQueueFrameCount = 32;
+/// Noise can move libltc's estimate of the bit length so far that it never finds a signal again.
+/// This is more than the two frames that a new decoder may need.
+constexpr Duration kResetTimeout = 100ms;
 /// Frames at 29.97 and 30 fps differ by less than two samples, so their length is averaged.
 constexpr std::size_t kMinAveragedFrameCount = 8;
 constexpr std::size_t kMaxAveragedFrameCount = 64;
@@ -21,16 +24,26 @@ Result<std::vector<LtcFrame>> LtcDecoder::decode_bytes(std::string_view bytes) {
   auto samples = pcm_decoder_.decode_bytes(bytes);
   if (!samples) return tl::unexpected(samples.error());
   std::vector<LtcFrame> frames;
-  for (std::size_t offset = 0; offset < samples->size(); offset += kBlockSampleCount) {
-    // libltc needs only a first estimate of the frame length.
-    if (!decoder_)
-      decoder_.reset(ltc_decoder_create(static_cast<int>(pcm_decoder_.get_sample_rate() / 27),
-                                        kQueueFrameCount));
-    const auto block_size = std::min(kBlockSampleCount, samples->size() - offset);
+  const auto sample_rate = pcm_decoder_.get_sample_rate();
+  const std::int64_t timeout_sample_count = sample_rate * kResetTimeout / 1s;
+  for (std::size_t offset = 0; offset < samples->size();) {
+    if (sample_count_ == reset_sample_index_) {
+      // libltc needs only a first estimate of the frame length.
+      decoder_.reset(ltc_decoder_create(static_cast<int>(sample_rate / 27), kQueueFrameCount));
+      reset_sample_index_ += timeout_sample_count;
+    }
+    const auto block_size =
+        std::min({kBlockSampleCount, samples->size() - offset,
+                  static_cast<std::size_t>(reset_sample_index_ - sample_count_)});
     ltc_decoder_write(decoder_.get(), &(*samples)[offset], block_size, sample_count_);
+    offset += block_size;
     sample_count_ += static_cast<std::int64_t>(block_size);
     for (LTCFrameExt decoded{}; ltc_decoder_read(decoder_.get(), &decoded) != 0;) {
-      if (const auto frame = convert_frame(decoded)) frames.push_back(*frame);
+      const auto frame = convert_frame(decoded);
+      if (!frame) continue;
+      frames.push_back(*frame);
+      reset_sample_index_ =
+          std::max<std::int64_t>(decoded.off_end + timeout_sample_count, sample_count_);
     }
   }
   return frames;

@@ -38,6 +38,8 @@ class LtcDecoder {
   /// Null until the sample rate is known.
   std::unique_ptr<LTCDecoder, int (*)(LTCDecoder*)> decoder_;
   std::int64_t sample_count_ = 0;
+  /// `decoder_` is replaced at this sample, unless it yields a frame before.
+  std::int64_t reset_sample_index_ = 0;
   /// The last sample of each recent frame, since the last gap in the signal.
   std::deque<std::int64_t> frame_ends_;
   /// Whether 30 labels per second last measured as 29.97 fps.

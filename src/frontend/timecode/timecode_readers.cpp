@@ -74,10 +74,9 @@ class TimecodeReaders::Reader {
       if (!frames) return tl::unexpected(frames.error());
       // A file starts to play when it is first read. None of the sleeps below delays a live stream.
       first_arrival = std::min(first_arrival, arrival.latest);
-      const auto origin =
-          is_regular_file
-              ? first_arrival
-              : clock.observe_read(bytes.size(), decoder->get_position(), arrival.latest);
+      const auto origin = is_regular_file
+                              ? first_arrival
+                              : clock.observe_read(decoder->get_position(), arrival.latest);
       if (!origin) return {};
       for (const auto& frame : *frames) {
         const auto start = *origin + frame.start;

@@ -98,6 +98,31 @@ TEST(Ltc, InfersEachRateAndFindsEachFrameStart) {
   }
 }
 
+TEST(Ltc, FindsTheSignalAfterNoise) {
+  std::minstd_rand generator;
+  for (const auto rate : {k24, k25, k30}) {
+    // From -50 to -10 dBFS.
+    for (const float amplitude : {0.003F, 0.03F, 0.3F}) {
+      for (int noise_ms = 250; noise_ms < 350; noise_ms += 7) {
+        SCOPED_TRACE(fmt::format("{} fps, {} ms at {}", get_rate_name(rate), noise_ms, amplitude));
+        std::normal_distribution<float> noise(0, amplitude);
+        std::vector<float> samples(48 * static_cast<std::size_t>(noise_ms));
+        for (float& sample : samples) sample = noise(generator);
+        const auto signal = generate_signal({rate, 1000}, 48'000);
+        samples.insert(samples.end(), signal.begin() + (48 * (kInitialSilence / 1ms)),
+                       signal.end());
+        const auto frames = LtcDecoder({48'000}).decode_bytes(encode_samples(samples)).value();
+        ASSERT_GE(frames.size(), kFrameCount - 4);
+        // The first frame may begin in the noise. The chase needs three that agree.
+        for (int index = 1; index < std::ssize(frames); ++index) {
+          EXPECT_EQ(frames[index].timecode,
+                    (Timecode{rate, 1000 + kFrameCount - std::ssize(frames) + index}));
+        }
+      }
+    }
+  }
+}
+
 TEST(Ltc, IgnoresReversePlayAndWinding) {
   auto samples = generate_signal({k25}, 48'000);
   EXPECT_TRUE(LtcDecoder({96'000}).decode_bytes(encode_samples(samples)).value().empty());
