@@ -1,4 +1,4 @@
-# An MPEG stream that holds a picture without packets can be staged too short (open)
+# An MPEG stream that holds a picture without packets was staged too short
 
 **Found by** an independent model tester of [the fix for still passages](joined-stream-omits-still-passages.md). Release 91e9335 stages the same files too short.
 
@@ -8,7 +8,7 @@
 | A program stream with small frames and a 5 s hold | 240 of 540 | Pictures that share a packet have no timestamp, which ends the measurement. |
 | Two joined parts, each half still | 600 of 1,200 | The packet count happens to equal the reported duration, so nothing is measured. |
 
-**State.** The first file has the same timestamps as a join. Counting every step made [a joined file last an hour](joined-stream-has-wrong-length.md). No fix was tried for
-the other two.
+**Fix.** [Every file is measured](truncated-clip-is-staged.md), and a packet without timestamps follows its predecessor. The first file has the same
+timestamps as a join, and counting every step made [a joined file last an hour](joined-stream-has-wrong-length.md). The limit is now 10 minutes.
 
-**Test.** `KnownBugLongHoldTest` has the first.
+**Test.** `TimingProbe.KeepsHoldsOfFifteenSecondsInATransportStream`, `OmitsTheHourBetweenTwoJoinedRecordings`

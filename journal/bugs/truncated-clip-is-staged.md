@@ -1,11 +1,16 @@
-# `media stage` accepts a truncated MP4 (open)
+# `media stage` took clip lengths from headers and packet counts
 
-**Found by** an independent model tester of the operator's tools. A file that was copied only half is staged with its full length and
-no warning.
+**Found by** an independent model tester of the operator's tools.
 
-**Cause.** The frame count and the duration both come from the header, and agree. Only reading every packet of every file would show that
-some are missing.
+**Symptom.** A file that was copied only half was staged with its full length. 4 s of field-coded H.264 was staged as 8 s.
 
-**Test.** `KnownBugTimingProbe.RefusesATruncatedFile`.
+**Cause.** The length was the header's frame count or the number of packets. Timestamps were read only if the duration contradicted it.
 
-No fix was tried.
+**Fix.** One run of `ffprobe -of json` lists every packet, and the length is the span of their timestamps. A file that falls short of both its
+declared frame count and its declared duration is refused.
+
+**Cost.** Staging reads every file once more, unless `assets.csv` lists it.
+
+**Rejected.** Staging a truncated file with the length that it has: the clip would end early in the show, with no warning.
+
+**Test.** `TimingProbe.RefusesATruncatedFile`, `FieldCodedClipHasItsDuration`, `MeasuresEveryContainerAlike`

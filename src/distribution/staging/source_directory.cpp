@@ -56,7 +56,7 @@ Result<MediaAsset> describe_file(const fs::path& directory, const std::string& f
   const auto timing = table.contains(key) ? table.at(key) : probe_timing(directory / file);
   if (!timing) {
     return make_error(
-        "ffprobe found no frame count and frame rate ({}); list the file in {} or remove it",
+        "ffprobe cannot measure it ({}); replace the file, remove it or list it in {}",
         timing.error().message, kDefaultTableName);
   }
   // In lowest terms, so that the spelling of a rate does not change the version.
