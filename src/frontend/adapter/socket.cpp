@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "runtime/udp_socket.h"
 #include "system/clock.h"
 #include "system/socket.h"
 #include "system/system_call.h"
@@ -32,6 +33,7 @@ Socket::Socket(int type, SocketAddress address, int interface_index)
   // The interface of a broadcast address may be unplugged now, which must not stop the voter.
   if (!is_stream) set_socket_option(socket, IPPROTO_IP, IP_FREEBIND, 1);
   if (!is_stream) enlarge_receive_buffer(socket);
+  if (!is_stream) enlarge_send_buffer(socket, UdpSocket::kSendBufferBytes);
   if (interface_index != 0)
     set_socket_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX, interface_index);
   enable_receive_timestamps(socket);

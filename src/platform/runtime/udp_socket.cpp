@@ -40,8 +40,7 @@ UdpSocket::UdpSocket(const sockaddr_in& address, std::size_t segment_bytes)
   set_option(SOL_UDP, UDP_GRO, 1);
   set_segmentation(true);
   enlarge_receive_buffer(socket_.get());
-  // The first is capped by net.core.wmem_max; the second needs CAP_NET_ADMIN.
-  for (const int name : {SO_SNDBUF, SO_SNDBUFFORCE}) set_option(SOL_SOCKET, name, kSendBufferBytes);
+  enlarge_send_buffer(socket_.get(), kSendBufferBytes);
   bind_socket(socket_.get(), address);
 }
 

@@ -22,6 +22,11 @@ void enlarge_receive_buffer(int socket) {
     ::setsockopt(socket, SOL_SOCKET, name, &kReceiveBufferBytes, sizeof kReceiveBufferBytes);
 }
 
+void enlarge_send_buffer(int socket, int byte_count) {
+  for (const int name : {SO_SNDBUF, SO_SNDBUFFORCE})
+    ::setsockopt(socket, SOL_SOCKET, name, &byte_count, sizeof byte_count);
+}
+
 void bind_socket(int socket, const sockaddr_in& address) {
   const std::string operation = "cannot bind " + format_address(address);
   check_system_call(::bind(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address),

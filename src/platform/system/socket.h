@@ -17,6 +17,8 @@ inline constexpr int kReceiveBufferBytes = 8 << 20;
 
 /// Without CAP_NET_ADMIN, net.core.rmem_max limits the result; preflight checks that setting.
 void enlarge_receive_buffer(int socket);
+/// The same, with net.core.wmem_max.
+void enlarge_send_buffer(int socket, int byte_count);
 
 // These three throw std::system_error.
 

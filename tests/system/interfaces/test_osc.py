@@ -6,6 +6,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from harness.machines import run_ip
 from harness.protocols import (
     OscClient,
     add_length_prefix,
@@ -185,3 +186,27 @@ def test_sixteen_faders_at_44_hz_are_coalesced_beside_gos(start_controlled_clust
     assert list_cue_numbers(cues) == [str(number) for number in range(1, 12)]
     assert list_final_levels(cues) == {layer: (87 + layer) / 200 for layer in range(16)}
     assert len(cues) - 11 <= cues[-1]["assigned_frame"] - first_frame
+
+
+def test_offline_subscribers_cost_no_reply(start_controlled_cluster):
+    cluster = start_controlled_cluster()
+    subscriber_hosts = [f"192.0.2.{number}" for number in range(10, 40)]
+    for host in subscriber_hosts:
+        run_ip(f"address add {host}/32 dev lo")
+        with OscClient(cluster.get_osc_address(), host) as subscriber:
+            subscriber.send_message("/updates", 1)
+            subscriber.request_result("/thump")
+    # The hosts move to a link on which nothing answers ARP, so their feedback stays queued.
+    run_ip("link add offline up type veth peer name offline-peer")
+    run_ip("link set offline-peer up")
+    Path("/proc/sys/net/ipv4/conf/offline/route_localnet").write_text("1")
+    run_ip("route add 192.0.2.0/24 dev offline")
+    for host in subscriber_hosts:
+        run_ip(f"address delete {host}/32 dev lo")
+
+    with OscClient(cluster.get_osc_address()) as console:
+        # The kernel empties each queue after 3 s.
+        for _ in iterate_in_real_time(60, 0.05):
+            assert console.request_result("/thump") == "thump"
+    neighbors = subprocess.run(["ip", "neighbor"], capture_output=True, text=True).stdout
+    assert all(host in neighbors for host in subscriber_hosts)
