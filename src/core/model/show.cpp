@@ -62,7 +62,9 @@ Result<> validate_list(const CueList& list, const Rig& rig) {
 
 Result<> validate_groups(const Show& show, const Rig& rig) {
   NameSet names;
-  for (const auto& [name, surfaces] : show.surface_groups) {
+  std::int64_t name_byte_count = 0;
+  for (const auto& [name, surfaces, surface_names] : show.surface_groups) {
+    name_byte_count += surface_names ? std::ssize(*surface_names) : 0;
     if (auto result = validate_unique_name("surface group", name, names, kMaxGroupCount); !result)
       return result;
     if (surfaces.empty() || !(surfaces - rig.get_all_surfaces()).empty())
@@ -81,7 +83,8 @@ Result<> validate_groups(const Show& show, const Rig& rig) {
         return result;
     }
   }
-  return {};
+  return validate_ranges(
+      {{"the length of the groups' surfaces", name_byte_count, kMaxSurfaceNameBytes}});
 }
 
 }  // namespace
@@ -120,9 +123,15 @@ Result<> validate_show_cue(const ShowCue& cue, const Rig& rig) {
   if (cue.continuation == Continuation::kAutoFollow && has_loop && !has_ending_clip)
     return make_error(
         "auto-follow would never start the next cue, because every clip of this one loops");
-  return validate_ranges({{"pre_wait", cue.pre_wait_frames, kMaxFrameCount},
-                          {"post_wait", cue.post_wait_frames, kMaxFrameCount},
-                          {"timecode", cue.timecode_frame.value_or(0), kMaxFrameCount}});
+  if (!cue.surface_names.empty() && cue.surface_names.size() != cue.actions.size())
+    return make_error("surface_names must have one element per action");
+  std::int64_t name_byte_count = 0;
+  for (const auto& names : cue.surface_names) name_byte_count += std::ssize(names);
+  return validate_ranges(
+      {{"the length of the actions' surfaces", name_byte_count, kMaxSurfaceNameBytes},
+       {"pre_wait", cue.pre_wait_frames, kMaxFrameCount},
+       {"post_wait", cue.post_wait_frames, kMaxFrameCount},
+       {"timecode", cue.timecode_frame.value_or(0), kMaxFrameCount}});
 }
 
 Result<> validate_show(const Show& show, const Rig& rig) {

@@ -14,6 +14,8 @@ inline constexpr std::size_t kMaxGroupCount = 256;
 inline constexpr std::size_t kMaxGroupedConsoleCount = 128;
 inline constexpr std::size_t kMaxCueNumberBytes = 32;
 inline constexpr std::size_t kMaxLabelBytes = 512;
+/// Applies to the SurfaceNames of one cue together, and to those of all groups.
+inline constexpr std::size_t kMaxSurfaceNameBytes = 128U << 10U;
 /// In the limits on actions, a cue without any counts as one.
 inline constexpr std::size_t kMaxShowActionCount = 1'000'000;
 /// Applies to one chain, and to all the chains of a list that one timecode triggers.
@@ -27,6 +29,10 @@ enum class Continuation : std::uint8_t {
   kAutoFollow,    ///< The end of its longest clip or, if it plays none, of its longest fade.
 };
 
+/// The names by which a file selected surfaces, separated by spaces. Empty if none was a group or
+/// "all", because the surfaces then give the names.
+using SurfaceNames = std::string;
+
 struct ShowCue {
   /// The result of normalize_cue_number; unique in its list.
   std::string number;
@@ -38,6 +44,8 @@ struct ShowCue {
   std::int64_t post_wait_frames = 0;
   /// Timecode::frame_number of the trigger, at the list's rate.
   std::optional<std::int64_t> timecode_frame;
+  /// For export: one SurfaceNames per action. Empty if the names are unknown, as before cue log 5.
+  std::vector<SurfaceNames> surface_names;
 
   [[nodiscard]] std::size_t get_cost() const { return std::max<std::size_t>(actions.size(), 1); }
   bool operator==(const ShowCue&) const = default;
@@ -57,6 +65,8 @@ struct CueList {
 struct SurfaceGroup {
   std::string name;
   SurfaceSet surfaces;
+  /// Unset if the names are unknown.
+  std::optional<SurfaceNames> surface_names;
   bool operator==(const SurfaceGroup&) const = default;
 };
 

@@ -45,6 +45,7 @@ std::vector<Show> make_fragments(const Show& show) {
       byte_count += kCueOverheadBytes + cue.number.size() + cue.label.size();
       for (const auto& action : cue.actions)
         byte_count += kActionOverheadBytes + action.surfaces.get_bitmap().size();
+      for (const auto& names : cue.surface_names) byte_count += 2 + names.size();
     }
   }
   // The leader checks them again, because another version may be activated during the load.

@@ -53,7 +53,7 @@ double measure_duration(simdjson::dom::array packets, double period_s, double ma
   double start_s = HUGE_VAL;
   double end_s = -HUGE_VAL;
   double last_decoding_s = -HUGE_VAL;
-  double last_time_s = -HUGE_VAL;
+  double last_presentation_s = -HUGE_VAL;
   double next_decoding_s = 0;
   std::optional<double> reorder_delay_s;
   for (const auto packet : packets) {
@@ -62,7 +62,7 @@ double measure_duration(simdjson::dom::array packets, double period_s, double ma
     const double duration_s = get_probe_number(packet["duration_time"]).value_or(period_s);
     if (decoding_s) {
       const double step_s = *decoding_s - std::exchange(last_decoding_s, *decoding_s);
-      const bool is_repeated = presentation_s == last_time_s;
+      const bool is_repeated = presentation_s == last_presentation_s;
       if (step_s < 0 || step_s > max_step_s || is_repeated)
         earlier_parts_s +=
             std::max(0.0, std::exchange(end_s, -HUGE_VAL) - std::exchange(start_s, HUGE_VAL));
@@ -70,7 +70,7 @@ double measure_duration(simdjson::dom::array packets, double period_s, double ma
       next_decoding_s = *decoding_s;
     }
     const double time_s = presentation_s.value_or(next_decoding_s + reorder_delay_s.value_or(0));
-    last_time_s = time_s;
+    last_presentation_s = presentation_s.value_or(-HUGE_VAL);
     next_decoding_s += duration_s;
     // An edit list marks the packets that it omits with the flag D.
     if (get_probe_text(packet["flags"]).find('D') != std::string::npos) continue;

@@ -211,8 +211,8 @@ std::string format_asset(AssetId asset, const std::vector<Asset>& assets) {
 
 }  // namespace
 
-std::optional<Alarm> find_asset_alarm(const Show& show, const MediaSwitch& media,
-                                      const std::vector<Asset>& assets) {
+std::string describe_missing_assets(const Show& show, const MediaSwitch& media,
+                                    const std::vector<Asset>& assets) {
   constexpr std::size_t kMaxNamedAssetCount = 4;
   std::set<AssetId> missing_assets;
   std::vector<std::string> descriptions;
@@ -231,15 +231,21 @@ std::optional<Alarm> find_asset_alarm(const Show& show, const MediaSwitch& media
       }
     }
   }
-  if (missing_assets.empty()) return std::nullopt;
   if (missing_assets.size() > kMaxNamedAssetCount) {
     descriptions.back() += fmt::format(" and {} more", missing_assets.size() - kMaxNamedAssetCount);
   }
+  return fmt::to_string(fmt::join(descriptions, ", "));
+}
+
+std::optional<Alarm> find_asset_alarm(const Show& show, const MediaSwitch& media,
+                                      const std::vector<Asset>& assets) {
+  const auto missing_assets = describe_missing_assets(show, media, assets);
+  if (missing_assets.empty()) return std::nullopt;
   return Alarm{
       kShowAssetMissingCode,
       fmt::format("The active media version lacks {}, so those cues are refused. Run `cuelock "
                   "media activate` for the show's version, or `cuelock show load FILE`.",
-                  fmt::join(descriptions, ", "))};
+                  missing_assets)};
 }
 
 std::string describe_miss(const CueMiss& cue, const Rig& rig) {

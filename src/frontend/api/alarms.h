@@ -18,6 +18,10 @@ struct Alarm {
 
 inline constexpr std::string_view kShowAssetMissingCode = "show_asset_missing";
 
+/// The first assets that `show` plays and `media` lacks, each with a cue. Empty if there is none.
+[[nodiscard]] std::string describe_missing_assets(const Show& show, const MediaSwitch& media,
+                                                  const std::vector<Asset>& assets);
+
 /// Raised if `show` plays an asset or a position that `media` lacks. `assets` supplies the names.
 /// It reads every action, so a thread that forwards cues must not call it.
 [[nodiscard]] std::optional<Alarm> find_asset_alarm(const Show& show, const MediaSwitch& media,

@@ -79,7 +79,7 @@ std::vector<std::uint32_t> NameIndex::hash_played_names(const Command& command) 
 
 void NameIndex::set_surface_groups(const std::vector<SurfaceGroup>& groups) {
   groups_.clear();
-  for (const auto& [name, surfaces] : groups) groups_[name] = surfaces;
+  for (const auto& group : groups) groups_[group.name] = group.surfaces;
 }
 
 std::optional<SurfaceId> NameIndex::find_surface(std::string_view name) const {

@@ -65,7 +65,7 @@ boost::json::object encode_timecode_status(const TimecodeStatus& status, const R
 boost::json::object encode_show(const Show& show, const Rig& rig) {
   boost::json::object json{{"name", show.name}};
   auto& groups = json["surface_groups"].emplace_array();
-  for (const auto& [name, surfaces] : show.surface_groups) {
+  for (const auto& [name, surfaces, surface_names] : show.surface_groups) {
     groups.push_back({{"name", name}, {"surfaces", encode_surfaces(surfaces.to_vector(), rig)}});
   }
   auto& console_groups = json["console_groups"].emplace_array();

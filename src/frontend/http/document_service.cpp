@@ -59,17 +59,40 @@ HttpResponse make_json_response(const boost::json::object& json) {
   return {.shared_body = share_text(serialize(json))};
 }
 
-HttpResponse make_show_file_response(const Show& show, const Rig& rig) {
+/// Fails unless `rig` has the names of the loaded show's assets.
+tl::expected<std::string, HttpResponse> find_loaded_revision(const Show& show, const Rig& rig) {
   auto valid = validate_show(show, rig);
   if (const auto asset = find_name_conflict(show.asset_name_hashes, hash_asset_names(rig.assets)))
     valid = make_error("asset index {} has another name here", asset->value);
-  if (!valid) {
-    return make_refusal_response(
-        503, kManifestMissingCode,
-        fmt::format("This voter lacks a media manifest that the show uses ({}). Ask another voter.",
-                    valid.error().message));
-  }
-  return {.shared_body = share_text(format_show(show, rig)), .content_type = "application/toml"};
+  if (valid) return compute_revision(show, rig);
+  return tl::unexpected(make_refusal_response(
+      503, kManifestMissingCode,
+      fmt::format("This voter lacks a media manifest that the show uses ({}). Ask another voter.",
+                  valid.error().message)));
+}
+
+HttpResponse make_show_file_response(const Show& show, const Rig& rig) {
+  const auto revision = find_loaded_revision(show, rig);
+  if (!revision) return revision.error();
+  return {.shared_body = share_text(format_show(show, rig, *revision)),
+          .content_type = "application/toml"};
+}
+
+struct ShowLoad {
+  std::vector<Request> parts;
+  /// If not empty, the loaded show must have one of them. With the second, the load is a retry.
+  std::vector<std::string> permitted_revisions;
+};
+
+ShowLoad prepare_load(ShowFile file, const Rig& rig, std::size_t initial_asset_count,
+                      const std::string& request_id) {
+  file.show.asset_name_hashes = hash_played_names(file.show, rig.assets, initial_asset_count);
+  ShowLoad load{split_show(file.show, request_id, /*console=*/"")};
+  // An export without edits is a backup, which replaces any show.
+  if (const auto revision = file.base_revision.empty() ? "" : compute_revision(file.show, rig);
+      revision != file.base_revision)
+    load.permitted_revisions = {file.base_revision, revision};
+  return load;
 }
 
 }  // namespace
@@ -161,39 +184,65 @@ void DocumentService::load_show(std::string text, Arrival arrival, Responder res
       [text = std::move(text), rig = hub_.get_names().get_rig(),
        initial_count = hub_.get_rig().assets.size(),
        request_id = hub_.generate_request_id("show")] {
-        return parse_show(text, rig).map([&](Show show) {
-          show.asset_name_hashes = hash_played_names(show, rig.assets, initial_count);
-          return split_show(show, request_id, /*console=*/"");
+        return parse_show_file(text, rig).map([&](ShowFile file) {
+          return prepare_load(std::move(file), rig, initial_count, request_id);
         });
       },
-      [this, arrival,
-       may_lack_names = hub_.is_reading_media_names()](Result<std::vector<Request>> parts) {
+      [this, arrival, may_lack_names = hub_.is_reading_media_names()](Result<ShowLoad> load) {
         if (hub_.has_stalled_since(arrival))
           return std::exchange(load_responder_, {})(make_stall_response());
-        if (!parts && may_lack_names) {
+        if (!load && may_lack_names) {
           return std::exchange(load_responder_, {})(make_refusal_response(
               503, kManifestMissingCode,
               fmt::format("This voter is still reading its media manifests, so retry or ask "
                           "another voter. With the assets that it knows: {}",
-                          parts.error().message)));
+                          load.error().message)));
         }
-        if (!parts) {
+        if (!load) {
           return std::exchange(load_responder_, {})(
-              make_refusal_response(400, "invalid_show", parts.error().message));
+              make_refusal_response(400, "invalid_show", load.error().message));
         }
-        show_parts_ = std::move(*parts);
-        submit_show_part(0);
+        show_parts_ = std::move(load->parts);
+        if (load->permitted_revisions.empty()) return submit_show_part(0);
+        check_revision(load->permitted_revisions);
       });
 }
 
+void DocumentService::check_revision(const std::vector<std::string>& permitted_revisions) {
+  hub_.query_status([this, permitted_revisions](const std::shared_ptr<const StatusUpdate>& update) {
+    const ShowStatus& status = update->status.show.value();
+    show_thread_.post_computation(
+        [show = status.show, rig = hub_.get_names().get_rig()] {
+          return find_loaded_revision(*show, rig);
+        },
+        [this, permitted_revisions, index = status.show_index](const auto& revision) {
+          if (!revision) return finish_load(revision.error());
+          if (std::ranges::count(permitted_revisions, *revision) == 0)
+            return finish_load(
+                encode_load_reply({ReplyStatus::kRefused, RefusalReason::kShowChanged}));
+          // The leader refuses the parts if another load ends first.
+          for (Request& part : show_parts_) part.expected_show_index = index;
+          submit_show_part(0);
+        });
+  });
+}
+
+HttpResponse DocumentService::encode_load_reply(const Reply& reply) const {
+  return {get_http_status(reply),
+          serialize(encode_reply(show_parts_.back().request_id, reply, hub_.get_rig()))};
+}
+
+void DocumentService::finish_load(const HttpResponse& response) {
+  show_parts_.clear();
+  std::exchange(load_responder_, {})(response);
+}
+
 void DocumentService::submit_show_part(std::size_t index) {
-  auto on_reply = [this, index, request_id = show_parts_.back().request_id](const Reply& reply) {
+  auto on_reply = [this, index](const Reply& reply) {
     if (reply.status == ReplyStatus::kAcknowledged && index + 1 < show_parts_.size()) {
       return submit_show_part(index + 1);
     }
-    show_parts_.clear();
-    std::exchange(load_responder_, {})(
-        {get_http_status(reply), serialize(encode_reply(request_id, reply, hub_.get_rig()))});
+    finish_load(encode_load_reply(reply));
   };
   hub_.submit_request(show_parts_[index], {read_monotonic_clock()}, std::move(on_reply));
 }

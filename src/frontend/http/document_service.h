@@ -35,7 +35,11 @@ class DocumentService {
   void encode_status_document(Endpoint endpoint);
   void encode_show_document(Endpoint endpoint);
   void finish_encoding(Endpoint endpoint, const HttpResponse& response);
+  /// Submits the parts if the loaded show has one of these revisions.
+  void check_revision(const std::vector<std::string>& permitted_revisions);
   void submit_show_part(std::size_t index);
+  [[nodiscard]] HttpResponse encode_load_reply(const Reply& reply) const;
+  void finish_load(const HttpResponse& response);
 
   ControlHub& hub_;
   SharedText rig_json_;

@@ -68,7 +68,10 @@ void ListBuilder::copy_base_cues() {
 void ListBuilder::copy_base_actions() {
   if (base_list_ == nullptr) return;
   for (const ShowCue& base_cue : base_list_->cues) {
-    if (ShowCue* cue = find_cue(base_cue.number)) cue->actions = base_cue.actions;
+    if (ShowCue* cue = find_cue(base_cue.number)) {
+      cue->actions = base_cue.actions;
+      cue->surface_names = base_cue.surface_names;
+    }
   }
 }
 

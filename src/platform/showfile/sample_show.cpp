@@ -1,4 +1,5 @@
 #include "showfile/show_file.h"
+#include "showfile/show_names.h"
 
 namespace cuelock {
 
@@ -11,7 +12,8 @@ Show make_sample_show(const Rig& rig) {
                       .loop = true};
     list.cues.push_back({.number = std::to_string(index + 1),
                          .label = fmt::format("Scene {}", index + 1),
-                         .actions = {play}});
+                         .actions = {play},
+                         .surface_names = {SurfaceNames(kAllSurfacesName)}});
   }
   return {.name = "Sample show", .lists = {std::move(list)}};
 }

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/split.hpp>
+
+#include "base/hash.h"
 #include "showfile/action_fields.h"
 #include "showfile/field_values.h"
 #include "showfile/show_file.h"
@@ -50,15 +53,14 @@ bool is_successor(SurfaceId previous, SurfaceId next, const Rig& rig) {
          split_numbered_name(rig.surfaces.at(next.value).name) == std::pair(prefix, number + 1);
 }
 
-/// A group if one has exactly these surfaces, and otherwise names. Only a long run of consecutive
-/// numbers becomes a range, which the parser refuses on a rig whose order changes its meaning.
-std::string format_surface_set(const SurfaceSet& surfaces, const std::vector<SurfaceGroup>& groups,
+/// Only a long run of consecutive numbers becomes a range, which the parser refuses on a rig whose
+/// order changes its meaning.
+std::string format_surface_set(const SurfaceSet& surfaces, const SurfaceNames& typed_names,
                                const Rig& rig) {
-  const auto group = std::ranges::find(groups, surfaces, &SurfaceGroup::surfaces);
-  if (group != groups.end()) return format_string(group->name);
-  const auto ids = surfaces.to_vector();
-  if (ids.size() == rig.surfaces.size()) return format_string(kAllSurfacesName);
   std::vector<std::string> names;
+  if (!typed_names.empty())
+    return format_strings(boost::split(names, typed_names, [](char byte) { return byte == ' '; }));
+  const auto ids = surfaces.to_vector();
   for (std::size_t first = 0; first < ids.size(); ++first) {
     std::size_t last = first;
     while (last + 1 < ids.size() && is_successor(ids[last], ids[last + 1], rig)) ++last;
@@ -74,11 +76,19 @@ std::string format_surface_set(const SurfaceSet& surfaces, const std::vector<Sur
   return format_strings(std::move(names));
 }
 
-std::string format_action(const Action& action, const Show& show, const Rig& rig) {
+/// For a show that does not have the names.
+SurfaceNames infer_surface_names(const SurfaceSet& surfaces,
+                                 const std::vector<SurfaceGroup>& groups, const Rig& rig) {
+  const auto group = std::ranges::find(groups, surfaces, &SurfaceGroup::surfaces);
+  if (group != groups.end()) return group->name;
+  return SurfaceNames(surfaces == rig.get_all_surfaces() ? kAllSurfacesName : "");
+}
+
+std::string format_action(const Action& action, const SurfaceNames& surface_names, const Rig& rig) {
   std::string text =
       fmt::format("{{ type = \"{}\", surfaces = {}, layer = {}",
                   kActionNames.at(static_cast<std::size_t>(action.type)),
-                  format_surface_set(action.surfaces, show.surface_groups, rig), action.layer);
+                  format_surface_set(action.surfaces, surface_names, rig), action.layer);
   if (action.type == ActionType::kPlay) {
     text += ", asset = " + format_string(rig.assets.at(action.asset.value).name);
   }
@@ -116,19 +126,27 @@ void append_cue(std::string& text, const ShowCue& cue, TimecodeRate timecode_rat
     append_key(text, "post_wait", format_time(cue.post_wait_frames, rig.frame_rate));
   }
   text += "actions = [";
-  for (const Action& action : cue.actions) text += "\n  " + format_action(action, show, rig) + ",";
+  for (std::size_t index = 0; index < cue.actions.size(); ++index) {
+    const Action& action = cue.actions[index];
+    const auto names = cue.surface_names.empty()
+                           ? infer_surface_names(action.surfaces, show.surface_groups, rig)
+                           : cue.surface_names[index];
+    text += "\n  " + format_action(action, names, rig) + ",";
+  }
   text += cue.actions.empty() ? "]\n" : "\n]\n";
 }
 
 }  // namespace
 
-std::string format_show(const Show& show, const Rig& rig) {
+std::string format_show(const Show& show, const Rig& rig, std::string_view base_revision) {
   std::string text = fmt::format("version = {}\n", kShowFileVersion);
+  if (!base_revision.empty()) append_key(text, "base_revision", format_string(base_revision));
   if (!show.name.empty()) append_key(text, "name", format_string(show.name));
   for (const SurfaceGroup& group : show.surface_groups) {
     text += "\n[[surface_groups]]\n";
     append_key(text, "name", format_string(group.name));
-    append_key(text, "surfaces", format_surface_set(group.surfaces, {}, rig));
+    const auto names = group.surface_names.value_or(infer_surface_names(group.surfaces, {}, rig));
+    append_key(text, "surfaces", format_surface_set(group.surfaces, names, rig));
   }
   for (const ConsoleGroup& group : show.console_groups) {
     text += "\n[[console_groups]]\n";
@@ -145,6 +163,10 @@ std::string format_show(const Show& show, const Rig& rig) {
     for (const ShowCue& cue : list.cues) append_cue(text, cue, list.timecode_rate, show, rig);
   }
   return text;
+}
+
+std::string compute_revision(const Show& show, const Rig& rig) {
+  return fmt::format("{:016x}", hash_bytes(format_show(show, rig)));
 }
 
 }  // namespace cuelock

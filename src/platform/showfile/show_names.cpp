@@ -76,6 +76,14 @@ Result<SurfaceSet> ShowNames::find_surfaces(const std::vector<std::string>& name
   return surfaces;
 }
 
+SurfaceNames ShowNames::join_surface_names(const std::vector<std::string>& names) const {
+  const auto is_group = [&](const std::string& name) {
+    return name == kAllSurfacesName ||
+           (!surfaces_.find_value(name) && surface_sets_.find_value(name));
+  };
+  return std::ranges::any_of(names, is_group) ? fmt::to_string(fmt::join(names, " ")) : "";
+}
+
 Result<SurfaceSet> ShowNames::find_range(const std::string& name) const {
   const std::size_t offset = name.find(kRangeSeparator);
   if (offset == std::string::npos) {

@@ -27,6 +27,8 @@ class ShowNames {
   [[nodiscard]] Result<> add_group(const SurfaceGroup& group);
   /// The union of surfaces, groups, "all" and ranges.
   [[nodiscard]] Result<SurfaceSet> find_surfaces(const std::vector<std::string>& names) const;
+  /// What an export needs to repeat `names`.
+  [[nodiscard]] SurfaceNames join_surface_names(const std::vector<std::string>& names) const;
   /// Also accepts the name of the asset's source file, which has an extension.
   [[nodiscard]] Result<AssetId> find_asset(const std::string& name) const;
 

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/classification.hpp>
 #include <unordered_map>
 
 #include "parsing/table_reader.h"
@@ -13,6 +14,8 @@ namespace {
 /// toml++ searches all earlier arrays of tables for each [[header]], which takes quadratic time if
 /// every cue has one. Inline arrays are not affected.
 constexpr std::size_t kMaxActionHeaderCount = 200'000;
+
+constexpr std::size_t kRevisionDigitCount = 16;
 
 std::size_t count_action_headers(std::string_view text) {
   constexpr std::string_view kSuffix = "actions]]";
@@ -46,11 +49,13 @@ class ShowParser {
   explicit ShowParser(const Rig& rig) : rig_(rig), names_(rig) {}
 
   Show read_show(const TableReader& root) {
-    root.reject_unknown_keys({"version", "name", "surface_groups", "console_groups", "lists"});
+    root.reject_unknown_keys(
+        {"version", "base_revision", "name", "surface_groups", "console_groups", "lists"});
     Show show{.name = read_optional_text(root, "name")};
     for (const auto& table : root.get_optional_tables("surface_groups", kMaxGroupCount)) {
       table.reject_unknown_keys({"name", "surfaces"});
-      show.surface_groups.push_back({table.get_name("name"), read_surfaces(table)});
+      show.surface_groups.push_back(
+          {table.get_name("name"), read_surfaces(table), read_surface_names(table)});
       table.require_success("name", names_.add_group(show.surface_groups.back()));
     }
     for (const auto& table : root.get_optional_tables("console_groups", kMaxGroupCount)) {
@@ -108,6 +113,7 @@ class ShowParser {
     }
     for (const auto& action_table : table.get_optional_tables("actions", kMaxActionCount)) {
       cue.actions.push_back(read_action(action_table));
+      cue.surface_names.push_back(read_surface_names(action_table));
     }
     table.require_success("", validate_show_cue(cue, rig_));
     return cue;
@@ -135,6 +141,10 @@ class ShowParser {
     return table.require_value("surfaces", names_.find_surfaces(table.get_strings("surfaces")));
   }
 
+  [[nodiscard]] SurfaceNames read_surface_names(const TableReader& table) const {
+    return names_.join_surface_names(table.get_strings("surfaces"));
+  }
+
   [[nodiscard]] std::int64_t read_time(const TableReader& table, std::string_view key) const {
     return table.parse_text(key, parse_time, rig_.frame_rate, TimeUnit::kSeconds);
   }
@@ -156,7 +166,8 @@ class ShowParser {
 
 }  // namespace
 
-Result<Show> parse_show(std::string_view text, const Rig& rig, std::string_view source_name) {
+Result<ShowFile> parse_show_file(std::string_view text, const Rig& rig,
+                                 std::string_view source_name) {
   if (text.size() > kMaxShowFileBytes) {
     return make_error("{} has {} bytes; the limit is {}", source_name, text.size(),
                       kMaxShowFileBytes);
@@ -166,15 +177,26 @@ Result<Show> parse_show(std::string_view text, const Rig& rig, std::string_view 
         "{} has {} [[lists.cues.actions]] headers; the limit is {}, so write actions = [...]",
         source_name, count, kMaxActionHeaderCount);
   }
-  Show show;
+  ShowFile file;
   const auto parsed =
-      read_toml_text(text, source_name, kShowFileVersion,
-                     [&](const TableReader& root) { show = ShowParser(rig).read_show(root); });
+      read_toml_text(text, source_name, kShowFileVersion, [&](const TableReader& root) {
+        file = {ShowParser(rig).read_show(root), read_optional_text(root, "base_revision")};
+        if (!file.base_revision.empty() &&
+            (file.base_revision.size() != kRevisionDigitCount ||
+             !std::ranges::all_of(file.base_revision, boost::is_xdigit())))
+          root.reject_key("base_revision", "must be the value that an export has written");
+      });
   if (!parsed) return tl::unexpected(parsed.error());
-  if (const auto valid = validate_show(show, rig); !valid) {
+  if (const auto valid = validate_show(file.show, rig); !valid) {
     return make_error("{}: {}", source_name, valid.error().message);
   }
-  return show;
+  return file;
+}
+
+Result<Show> parse_show(std::string_view text, const Rig& rig, std::string_view source_name) {
+  return parse_show_file(text, rig, source_name).map([](ShowFile file) {
+    return std::move(file.show);
+  });
 }
 
 }  // namespace cuelock

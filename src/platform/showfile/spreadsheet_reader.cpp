@@ -133,14 +133,18 @@ class SpreadsheetReader {
     Action action = read_action();
     const SheetCell cell = get_cell(kLayer);
     const bool is_stop = action.type == ActionType::kStop;
+    const auto append_action = [&] {
+      cue_->actions.push_back(action);
+      cue_->surface_names.push_back(names_.join_surface_names(read_surface_names()));
+    };
     if (is_stop && normalize_keyword(cell.get_text()) == "all") {
-      for (; action.layer < kLayerCount; ++action.layer) cue_->actions.push_back(action);
+      for (; action.layer < kLayerCount; ++action.layer) append_action();
       return;
     }
     action.layer = cell.read_layer();
     if (is_stop && cell.is_empty() && !empty_stop_layer_) empty_stop_layer_ = cell;
     if (action.type == ActionType::kPlay && action.layer > 0) has_upper_layers_ = true;
-    cue_->actions.push_back(action);
+    append_action();
   }
 
   void select_list() {
@@ -283,12 +287,16 @@ class SpreadsheetReader {
     return action;
   }
 
+  [[nodiscard]] std::vector<std::string> read_surface_names() const {
+    std::vector<std::string> names;
+    boost::split(names, get_cell(kSurfaces).get_text(), boost::is_any_of(" ,;+|\n"));
+    std::erase(names, "");
+    return names;
+  }
+
   [[nodiscard]] SurfaceSet read_surfaces() const {
     const SheetCell cell = get_required_cell(kSurfaces, "Surfaces");
-    std::vector<std::string> names;
-    boost::split(names, cell.get_text(), boost::is_any_of(" ,;+|\n"));
-    std::erase(names, "");
-    auto surfaces = names_.find_surfaces(names);
+    auto surfaces = names_.find_surfaces(read_surface_names());
     if (!surfaces && options_.base.surface_groups.empty()) {
       surfaces.error().message += "; groups require --base, such as --base DIR/show.toml";
     }

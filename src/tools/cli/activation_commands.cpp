@@ -103,6 +103,13 @@ Result<ExitStatus> run_media_status(const SubmissionArguments& arguments) {
 
 }  // namespace
 
+std::optional<MediaVersion> fetch_active_version(const std::filesystem::path& directory) {
+  const auto config = load_client_config(directory);
+  if (!config || config->operator_token.empty()) return std::nullopt;
+  const auto status = ClusterClient(*config).fetch_status();
+  return status ? std::optional(status->media_version) : std::nullopt;
+}
+
 void add_version_argument(CLI::App& command, std::optional<std::string>& prefix,
                           std::string_view default_description) {
   // add_option would treat an empty argument, such as an unset shell variable, as missing.

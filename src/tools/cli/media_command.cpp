@@ -67,14 +67,6 @@ Result<LocalPlayers> load_local_players(const std::filesystem::path& directory) 
   return LocalPlayers{*std::move(config), *std::move(nodes)};
 }
 
-/// Staging also works while the cluster is stopped, and on a player's host, which has no token.
-std::optional<MediaVersion> fetch_active_version(const std::filesystem::path& directory) {
-  const auto config = load_client_config(directory);
-  if (!config || config->operator_token.empty()) return std::nullopt;
-  const auto status = ClusterClient(*config).fetch_status();
-  return status ? std::optional(status->media_version) : std::nullopt;
-}
-
 Result<ExitStatus> run_media_stage(const MediaArguments& arguments) {
   const auto local = load_local_players(arguments.cluster_directory);
   if (!local) return tl::unexpected(local.error());

@@ -4,9 +4,11 @@
 #include "api/reply_json.h"
 #include "api/show_alarms.h"
 #include "api/staged_media.h"
+#include "cli/activation_commands.h"
 #include "cli/commands.h"
 #include "cli/submission.h"
 #include "client/text_format.h"
+#include "client/version_prefix.h"
 #include "config/client_config.h"
 #include "config/media_versions.h"
 #include "parsing/unicode.h"
@@ -27,6 +29,7 @@ struct ShowArguments {
   fs::path output_path;
   bool force = false;
   fs::path base_path;
+  std::optional<std::string> media_version;
   std::optional<std::string> timecode_rate;
   ImportOptions import_options;
 };
@@ -37,9 +40,9 @@ fs::path get_show_path(const ShowArguments& arguments) {
   return arguments.input_path.empty() ? arguments.directory / kShowFileName : arguments.input_path;
 }
 
-Result<Show> read_show_file(const fs::path& path, const ClusterConfig& config) {
+Result<ShowFile> read_show_file(const fs::path& path, const ClusterConfig& config) {
   return read_file(path, kMaxShowFileBytes).and_then([&](const std::string& text) {
-    auto show = parse_show(text, load_name_index(config).get_rig(), path.string());
+    auto show = parse_show_file(text, load_name_index(config).get_rig(), path.string());
     const std::string extension = fold_case(path.extension().string());
     if (!show && (extension == ".csv" || extension == ".tsv")) {
       show.error().message += "\nConvert a cue sheet with `cuelock show import`.";
@@ -62,7 +65,7 @@ Result<ExitStatus> write_output(const ShowArguments& arguments, std::string_view
   return ExitStatus::kSuccess;
 }
 
-ExitStatus print_summary(const Show& show, bool json) {
+void print_summary(const Show& show, bool json) {
   std::size_t cue_count = 0;
   std::size_t action_count = 0;
   for (const CueList& list : show.lists) {
@@ -79,23 +82,80 @@ ExitStatus print_summary(const Show& show, bool json) {
     fmt::print("The show is valid (lists: {}, cues: {}, actions: {}).\n", show.lists.size(),
                cue_count, action_count);
   }
-  return ExitStatus::kSuccess;
+}
+
+/// Without a running cluster, the active version is the one that this machine's players last
+/// played.
+Result<MediaVersion> select_media_version(const ShowArguments& arguments,
+                                          const ClusterConfig& config) {
+  if (arguments.media_version)
+    return resolve_version_prefix(*arguments.media_version, list_media_versions(config));
+  const auto version = fetch_active_version(config.directory);
+  return version.value_or(read_recorded_version(config).value_or(MediaVersion()));
 }
 
 Result<ExitStatus> run_show_check(const ShowArguments& arguments, const ClusterConfig& config) {
-  return read_show_file(get_show_path(arguments), config).map([&](const Show& show) {
-    for (const Alarm& alarm : list_input_alarms(show, find_input_mismatches(show, config.control)))
-      print_error("warning: " + alarm.message);
-    return print_summary(show, arguments.json);
+  const auto file = read_show_file(get_show_path(arguments), config);
+  if (!file) return tl::unexpected(file.error());
+  const Show& show = file->show;
+  for (const Alarm& alarm : list_input_alarms(show, find_input_mismatches(show, config.control)))
+    print_error("warning: " + alarm.message);
+  const auto manifest = select_media_version(arguments, config).and_then([&](MediaVersion version) {
+    return read_version_manifest(config, version);
   });
+  if (!manifest) return tl::unexpected(manifest.error());
+  const auto media = make_media_switch(config.rig, {}, manifest->list_assets());
+  if (const auto missing =
+          describe_missing_assets(show, media, load_name_index(config).get_rig().assets);
+      !missing.empty()) {
+    return report_failure(
+        arguments.media_version
+            ? fmt::format("media version {} lacks {}", *arguments.media_version, missing)
+            : fmt::format(
+                  "the active media version lacks {}; activate another, or name it with --media",
+                  missing));
+  }
+  print_summary(show, arguments.json);
+  return ExitStatus::kSuccess;
+}
+
+/// Parsing takes time, so the result is empty unless `text` may have a base_revision.
+ShowFile parse_exported_file(const std::string& text, const Rig& rig) {
+  if (text.find("base_revision") == std::string::npos) return {};
+  return parse_show_file(text, rig).value_or(ShowFile());
+}
+
+/// Keeps the comments and the layout of `text`.
+std::string replace_revision(const std::string& text, const ShowFile& file,
+                             const std::string& revision) {
+  return boost::replace_all_copy(text, file.base_revision, revision);
+}
+
+/// The next edit of the file starts from the show that it has just loaded.
+void update_base_revision(const fs::path& path, const std::string& text, const ShowFile& file,
+                          const Rig& rig) {
+  const auto new_text = replace_revision(text, file, compute_revision(file.show, rig));
+  if (new_text == text || !fs::is_regular_file(path) || read_file(path, kMaxShowFileBytes) != text)
+    return;
+  try {
+    write_file(fs::canonical(path), new_text, static_cast<mode_t>(fs::status(path).permissions()));
+  } catch (const std::system_error& error) {
+    print_error(fmt::format(
+        "warning: base_revision was not updated, so export the show before the next edit: {}",
+        error.what()));
+  }
 }
 
 Result<ExitStatus> run_show_load(const ShowArguments& arguments, const ClusterConfig& config) {
   const fs::path path = get_show_path(arguments);
   const auto text = read_file(path, kMaxShowFileBytes);
   if (!text) return tl::unexpected(text.error());
+  const NameIndex names = load_name_index(config);
+  const ShowFile file = parse_exported_file(*text, names.get_rig());
   const ClusterClient client(config);
-  const auto reply = client.load_show(*text);
+  const auto reply = client.load_show(arguments.force ? replace_revision(*text, file, "") : *text);
+  if (is_acknowledged(reply) && !file.base_revision.empty())
+    update_base_revision(path, *text, file, names.get_rig());
   if (reply) {
     fmt::print("{}\n", arguments.json ? serialize(encode_reply("", *reply, config.rig))
                                       : path.string() + ": " + format_reply(*reply, config.rig));
@@ -128,10 +188,12 @@ Result<ExitStatus> run_show_import(const ShowArguments& arguments, const Cluster
     if (!rate) return make_error("--timecode-rate: {}", rate.error().message);
     options.timecode_rate = *rate;
   }
+  std::string base_revision;
   if (!arguments.base_path.empty()) {
     auto base = read_show_file(arguments.base_path, config);
     if (!base) return tl::unexpected(base.error());
-    options.base = std::move(*base);
+    options.base = std::move(base->show);
+    base_revision = base->base_revision;
   }
   if (options.base.name.empty()) {
     options.base.name = remove_invalid_utf8(arguments.input_path.stem().string());
@@ -142,7 +204,7 @@ Result<ExitStatus> run_show_import(const ShowArguments& arguments, const Cluster
   const auto result = import_cue_sheet(*bytes, names.get_rig(), options);
   if (!result) return make_error("{}: {}", arguments.input_path.string(), result.error().message);
   for (const std::string& notice : result->notices) print_error(notice);
-  return write_output(arguments, format_show(result->show, names.get_rig()));
+  return write_output(arguments, format_show(result->show, names.get_rig(), base_revision));
 }
 
 void add_import_options(CLI::App& command, ShowArguments& arguments) {
@@ -180,9 +242,17 @@ void add_show_command(CLI::App& program) {
     add_cluster_option(command, arguments->directory);
     return &command;
   };
-  for (CLI::App* command :
-       {add_subcommand("check", "Check a show file; the cluster need not run", run_show_check),
-        add_subcommand("load", "Replace the loaded show; running cues continue", run_show_load)}) {
+  CLI::App* const check_command =
+      add_subcommand("check", "Check a show file; the cluster need not run", run_show_check);
+  check_command
+      ->add_option("--media", arguments->media_version,
+                   "Media version to check against (default: the active one)")
+      ->type_name("VERSION");
+  CLI::App* const load_command =
+      add_subcommand("load", "Replace the loaded show; running cues continue", run_show_load);
+  load_command->add_flag("--force", arguments->force,
+                         "Load an edited export although the loaded show has changed since");
+  for (CLI::App* command : {check_command, load_command}) {
     // An unset shell variable must not select the default file.
     command
         ->add_option("FILE", arguments->input_path,

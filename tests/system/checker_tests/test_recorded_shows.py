@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import run_cuelock
-from harness.protocols import ControlledCluster
+from harness.protocols import ControlledCluster, remove_base_revision
 
 ARCHIVES = sorted((Path(__file__).parents[1] / "fixtures").glob("shows/*.tar.xz"))
 
@@ -58,7 +58,9 @@ def test_recorded_show_verifies_and_continues(cluster):
     # 0.1.0, which wrote markers of version 1, did not store drains.
     if (directory / "expected/sink.marker").read_bytes()[0] > 1:
         cluster.wait_for_surface("surface-0", lambda state: state["drained"], "the drain")
-    assert cluster.run_command("show", "export").stdout == read_expected(cluster, "show.toml")
+    assert remove_base_revision(
+        cluster.run_command("show", "export").stdout
+    ) == remove_base_revision(read_expected(cluster, "show.toml"))
     for exchange in json.loads(read_expected(cluster, "requests.json")):
         body = json.dumps(exchange["body"])
         _, reply = cluster.send_http_request("voter-0", "POST", exchange["path"], body)

@@ -1,6 +1,7 @@
 """A small cluster with control inputs, and encoders for the protocols of those inputs."""
 
 import json
+import re
 import signal
 import socket
 import struct
@@ -145,6 +146,10 @@ class ControlledCluster(Cluster):
         run_cuelock("verify", self.directory)
         output = run_cuelock("export", "cues", self.directory, *export_options).stdout
         return [json.loads(line) for line in output.splitlines()]
+
+
+def remove_base_revision(show_text):
+    return re.sub(r'base_revision = "\w{16}"\n', "", show_text, count=1)
 
 
 def list_cue_numbers(cues):

@@ -9,6 +9,7 @@ import pytest
 
 from harness.cluster import REPOSITORY, Cluster
 from harness.list_operator import ListOperator
+from harness.protocols import remove_base_revision
 from harness.waiting import wait_until
 
 ASSET_FRAME_COUNT = 600
@@ -281,7 +282,7 @@ def test_sheet_is_imported_loaded_and_exported(operator, tmp_path):
     operator.run_show_command("load", show_path)
     assert operator.get_leader_status()["show"]["lists"][0]["next_cue"]["label"] == label
     operator.expect_play(operator.schedule_command("go"), 2)
-    assert operator.run_show_command("export").stdout == show_path.read_text()
+    assert remove_base_revision(operator.run_show_command("export").stdout) == show_path.read_text()
     assert operator.check_recording() == ["1.5"]
 
 

@@ -189,7 +189,7 @@ def test_sixteen_faders_at_44_hz_are_coalesced_beside_gos(start_controlled_clust
 
 
 def test_offline_subscribers_cost_no_reply(start_controlled_cluster):
-    cluster = start_controlled_cluster()
+    cluster = start_controlled_cluster('allowed_sources = ["127.0.0.1", "192.0.2.0/24"]')
     subscriber_hosts = [f"192.0.2.{number}" for number in range(10, 40)]
     for host in subscriber_hosts:
         run_ip(f"address add {host}/32 dev lo")

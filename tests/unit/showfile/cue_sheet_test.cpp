@@ -43,7 +43,8 @@ TEST(CueSheetTest, ReadsSheetsAsPeopleSaveThem) {
   const Action play{.surfaces = surfaces, .layer = 2, .asset = AssetId(3)};
   const Action fade{
       .type = ActionType::kFade, .surfaces = surfaces, .opacity = 32768, .duration_frames = 90};
-  const std::vector<ShowCue> expected{{"1.5", "Intro", {play, fade}}};
+  const std::vector<ShowCue> expected{
+      {.number = "1.5", .label = "Intro", .actions = {play, fade}, .surface_names = {"", ""}}};
   for (const char* text :
        {"cue,label,action,surfaces,layer,asset,opacity,duration_frames\n"
         "1.5,Intro,play,surface-0 surface-2,2,asset-3\n,,fade,surface-0 surface-2,,,0.5,90",
@@ -126,13 +127,16 @@ TEST(CueSheetTest, SortsReaperMarkersAndKeepsTheActionsOfTheBase) {
   list.cues[0].number = "M2";
   list.timecode_source = "band";
   list.timecode_rate = TimecodeRate::k25;
-  const CueList expected{
-      "main",
-      {{.number = "M2", .label = "Hit", .actions = list.cues[0].actions, .timecode_frame = 180094},
-       {.number = "M1", .label = "Hit", .timecode_frame = 180140},
-       {.number = "R1", .timecode_frame = 182110}},
-      "band",
-      TimecodeRate::k25};
+  const CueList expected{"main",
+                         {{.number = "M2",
+                           .label = "Hit",
+                           .actions = list.cues[0].actions,
+                           .timecode_frame = 180094,
+                           .surface_names = {"all"}},
+                          {.number = "M1", .label = "Hit", .timecode_frame = 180140},
+                          {.number = "R1", .timecode_frame = 182110}},
+                         "band",
+                         TimecodeRate::k25};
   const auto* text =
       "#,Name,Start,End,Length,Color\nR1,,1:24.400,2:00.000,0:35.600,FF0000\n"
       "M1,Hit,00:00:05:15,,,\nM2,Hit,3.775,,,\n";
@@ -206,6 +210,7 @@ RC_GTEST_PROP(CueSheetTest, ReadsTheSameCuesInEveryDialect, ()) {
                 fmt::format("{}{}{}", tenths / 10, decimal_mark, tenths % 10), "", "", ""});
     for (std::size_t layer = draw_integer(3); layer > 0; --layer) {
       cue.actions.push_back({ActionType::kStop, {SurfaceId(index)}, layer});
+      cue.surface_names.emplace_back();
       append_row({"", "", "", "Stop", fmt::format("surface-{}", index), std::to_string(layer)});
     }
   }

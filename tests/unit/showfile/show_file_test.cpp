@@ -23,14 +23,19 @@ TEST(ShowFileTest, ReadsTheExampleInTheManual) {
                      .label = "Opening film",
                      .actions = {{.surfaces = wall}},
                      .continuation = Continuation::kAutoFollow,
-                     .post_wait_frames = 30};
-  const CueList main{"main", {film, {.number = "1.5", .actions = {fade}}}};
+                     .post_wait_frames = 30,
+                     .surface_names = {"wall"}};
+  const CueList main{"main",
+                     {film, {.number = "1.5", .actions = {fade}, .surface_names = {"all"}}}};
   const CueList songs{"songs",
-                      {{.number = "101", .actions = {song}, .timecode_frame = 90000}},
+                      {{.number = "101",
+                        .actions = {song},
+                        .timecode_frame = 90000,
+                        .surface_names = {"wall surface-3"}}},
                       "main",
                       TimecodeRate::k25};
   const Show expected{
-      "Spring tour", {main, songs}, {{"wall", wall}}, {{"lighting", {"lx-main", "lx-backup"}}}};
+      "Spring tour", {main, songs}, {{"wall", wall, ""}}, {{"lighting", {"lx-main", "lx-backup"}}}};
   EXPECT_EQ(get_value(parse_show(page.substr(start, page.find("```", start) - start), rig)),
             expected);
 }
@@ -50,6 +55,9 @@ TEST(ShowFileTest, NamesTheLineAndKeyOfAnError) {
       {"[[surface_groups]]\nname = 'surface-1'\nsurfaces = 'all'", ":7: surface_groups[0].name"}};
   for (const auto& [keys, expected] : cases)
     EXPECT_THAT(get_error(parse_cue(keys)), HasSubstr(expected));
+  EXPECT_THAT(
+      get_error(parse_show("version = 1\nbase_revision = 'a'\nlists = [{name = 'a'}]", make_rig())),
+      HasSubstr(":2: base_revision"));
   EXPECT_THAT(get_error(parse_show("version = 2", make_rig())), HasSubstr(":1: version is 2"));
   EXPECT_THAT(get_error(parse_show("version = 1", make_rig())), HasSubstr("lists is missing"));
 }
@@ -180,7 +188,15 @@ RC_GTEST_PROP(ShowFileTest, ReadsEveryExportExactly, ()) {
     show.surface_groups.push_back({name, draw_surfaces(rig)});
     show.console_groups.push_back({name + draw_text(5), {name, "backup" + name + draw_text(5)}});
   }
-  RC_ASSERT(get_value(parse_show(format_show(show, rig), rig)) == show);
+  // Like a show of an earlier release, `show` has no surface names. Its export infers them.
+  Show parsed = get_value(parse_show(format_show(show, rig), rig));
+  RC_ASSERT(get_value(parse_show(format_show(parsed, rig), rig)) == parsed);
+  RC_ASSERT(compute_revision(parsed, rig) == compute_revision(show, rig));
+  for (SurfaceGroup& group : parsed.surface_groups) group.surface_names.reset();
+  for (CueList& list : parsed.lists) {
+    for (ShowCue& cue : list.cues) cue.surface_names.clear();
+  }
+  RC_ASSERT(parsed == show);
 }
 
 TEST(ShowFileTest, ExportsMoreDotsThanALineMayHave) {
