@@ -10,4 +10,4 @@ uses any new origin only after 100 ms in which it has moved back by at most 5 ms
 **Cost.** A new stream, or one whose writer has paused, is chased 100 ms later. A backlog that is sent less than 5% faster than real time
 still counts as a jump.
 
-**Test.** `Ltc.FindsTheSignalAfterNoise`, `CaptureClockTest.*`
+**Test.** `Ltc.FindsTheSignalAfterNoise`, `CaptureClockTest.*`, `test_an_ltc_backlog_in_small_writes_repeats_no_cue`

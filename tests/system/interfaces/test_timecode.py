@@ -81,6 +81,22 @@ def test_a_stream_fires_cues_on_their_frames(start_controlled_cluster, protocol)
     assert_exact_frames(cluster, cluster.finish_show(), trigger_frames, start_s)
 
 
+def test_an_ltc_backlog_in_small_writes_repeats_no_cue(start_controlled_cluster):
+    trigger_frames = [HOUR_FRAMES + offset for offset in (15, 32, 50, 60)]
+    cluster = start_controlled_cluster(make_reader("ltc"), make_show(trigger_frames))
+    stream = encode_ltc(HOUR_FRAMES, 65)
+    quarter_bytes = len(stream) // 260
+    os.mkfifo(cluster.directory / "input")
+    with (cluster.directory / "input").open("wb", buffering=0) as fifo:
+        start_s = time.monotonic()
+        for index in range(260):
+            # After 1 s the writer stalls for 300 ms, and then catches up at twice the speed.
+            backlog_s = 1.3 + (index - 100) * FRAME_S / 8 if index >= 100 else 0
+            time.sleep(max(0, start_s + max(index * FRAME_S / 4, backlog_s) - time.monotonic()))
+            fifo.write(stream[index * quarter_bytes : (index + 1) * quarter_bytes])
+    assert list_cue_numbers(cluster.finish_show()) == ["0", "1", "2", "3"]
+
+
 def test_a_wav_file_plays_in_real_time(start_controlled_cluster):
     cluster = start_controlled_cluster(
         make_reader("ltc"), make_show([HOUR_FRAMES + 15, HOUR_FRAMES + 30])
