@@ -7,10 +7,8 @@
 **Cause.** The length was the header's frame count or the number of packets. Timestamps were read only if the duration contradicted it.
 
 **Fix.** One run of `ffprobe -of json` lists every packet, and the length is the span of their timestamps. A file that falls short of both its
-declared frame count and its declared duration is refused.
+declared frame count and its declared duration also gives a warning.
 
 **Cost.** Staging reads every file once more, unless `assets.csv` lists it.
 
-**Rejected.** Staging a truncated file with the length that it has: the clip would end early in the show, with no warning.
-
-**Test.** `TimingProbe.RefusesATruncatedFile`, `FieldCodedClipHasItsDuration`, `MeasuresEveryContainerAlike`
+**Test.** `TimingProbe.MeasuresWhatATruncatedFileHasAndWarns`, `FieldCodedClipHasItsDuration`, `MeasuresEveryContainerAlike`

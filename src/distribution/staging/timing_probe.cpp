@@ -110,7 +110,8 @@ Result<SourceTiming> probe_timing(const std::filesystem::path& path) {
   if (declared_count > static_cast<double>(packets.size()) &&
       get_probe_number(stream["duration"]).value_or(0) / period_s >
           frame_count + kMaxFrameCountError) {
-    return make_error("it is truncated: it has {} of {} frames", packets.size(), declared_count);
+    fmt::print(stderr, "cuelock: warning: {} is truncated: it has {} of {} frames; copy it again\n",
+               path.string(), packets.size(), declared_count);
   }
   if (frame_count > kMaxFrameCount) return make_error("it has over {} frames", kMaxFrameCount);
   return SourceTiming{std::max<std::int64_t>(std::llround(frame_count), 1), *rate};

@@ -77,13 +77,15 @@ TEST_F(TimingProbe, IgnoresALongerAudioStream) {
             (SourceTiming{125, {25, 1}}));
 }
 
-TEST_F(TimingProbe, RefusesATruncatedFile) {
-  probe_output(input_ + "-c:v mpeg4 -movflags faststart", "clip.mp4");
+TEST_F(TimingProbe, MeasuresWhatATruncatedFileHasAndWarns) {
+  probe_output(input_ + "-c:v mjpeg -q:v 2 -movflags faststart", "clip.mp4");
   const auto path = directory_.get_path() / "clip.mp4";
   std::filesystem::resize_file(path, std::filesystem::file_size(path) / 2);
+  testing::internal::CaptureStderr();
   const auto timing = probe_timing(path);
-  ASSERT_FALSE(timing);
-  EXPECT_THAT(timing.error().message, testing::HasSubstr("truncated"));
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), testing::HasSubstr("is truncated"));
+  // The frames have nearly equal sizes.
+  EXPECT_THAT(timing.value().frame_count, testing::AllOf(testing::Gt(55), testing::Lt(70)));
 }
 
 TEST_F(TimingProbe, KeepsHoldsOfFifteenSecondsInATransportStream) {
