@@ -46,3 +46,7 @@ The fault tests still run one at a time, and are most of the remaining duration.
 restarts were done. Once the sink restarted faster, that took about 3 s, and half of the runs had 17 to 19
 cues. The test now has a fifth restart, waits for four cues after each, and keeps the floor.
 A floor on traffic needs a wait that reaches it.
+
+## Parallel fault tests
+
+[A virtual clock](virtual-clock.md) lets every system test run in parallel, and replaced the list of parallel tests.
