@@ -28,3 +28,40 @@ limit for the rig with no message. A small allowance per console keeps a flood f
 The control thread first had a second mechanism, a window of 2,048 cues per console. It queued a flood for
 500 ms before refusing it. It is gone: only the rest of one array waits, in the voter, where the simulator
 covers it.
+
+## A window of actions: not adopted
+
+**Problem.** The pool counts requests, so one permitted array of 3,000 cues with 48 actions waits whole at the leader, ahead of other
+consoles and of panics. In [fair-queue.patch](experiments/fair-queue.patch) each voter forwards 2,048 unanswered actions and queues the rest per
+console. A window adapts to the rig's speed, which a rate of actions would not.
+
+`cuelock bench wide_arrays --bursts 2`, three alternating runs on 8 cores of a busy host. Steal was under 0.25 s per run, summed over 32 cores,
+but 1.6 s and 10 s in the second pair.
+
+| | Other cues on time | Their worst, frames | The panics' worst, frames | Acknowledged of 6,000 |
+| --- | --- | --- | --- | --- |
+| 394066a | 54%, 45%, 57% | 21.2, 24.3, 18.6 | 20.7, 21.8, 16.7 | All |
+| The bounded cue path, one run | 51% | 21.5 | 19.7 | All |
+| That, with the window's first version | 100% each | 3.0 each | 2.8, 3.0, 2.8 | 5,924, 5,924, 6,000 |
+
+No run had an election or a defect. The cause of the 76 missing acknowledgements was not examined.
+
+**The obstacle: a panic on another voter passes the queue.** The leader cancels only a play that arrived over a frame before the panic.
+Without the window, an array from the panic's own frame is ahead of the panic in the log. With it, most of the array follows.
+
+| Option | Result in the simulator, with an array of 1,500 cues |
+| --- | --- |
+| First version: a voter that sees a panic in the log refuses its queue as `superseded`, up to the frame after the panic's. The leader cancels a formerly queued play on the panic's own frame. | No play follows the panic. But the retry of an acknowledged cue is refused, and the system tests' checker permits neither refusal: `superseded` needs a panic on the same voter, and `cancelled_by_panic` over a frame. |
+| The patch: only the existing rules | No such refusal, but 1,371 plays that were sent 10 ms before the panic run after it. The leader cancels no immediate fade at all. |
+| Not built: the leader makes a panic a barrier for each voter's queue, with a logged and documented refusal | It changes the promise about panics, and so the checker. |
+
+**Also open.** The first two have a failing test in the patch, as the plays after a panic do.
+
+- A burst of 200 cues with 48 actions needs five windows, so five round trips. With 10 ms more on the leader's link, its last cue is 4 frames
+  late; without the window it is on time. The window should open on the log entry, or grow with the round trip.
+- A queued cue counts against the pool by its actions. After 1,500 such cues, the console's next one is `overloaded`, below the documented 4,096.
+- Each console name with nothing unanswered passes the window, so thousands of names bypass it. The patch's
+  `PanicPassesTheLimitOfUndecidedCues` relies on that to fill the leader, and no longer covers a single console.
+- The patch's `GatewayOverloadTest` checks the same totals, but no test checks the size of the window.
+
+One console's array kept its order through an election. The system tests have not run with the patch.
