@@ -23,7 +23,17 @@ def media_parent(tmp_path):
     return tmp_path / "media"
 
 
-@pytest.mark.parametrize("scenario", ["leader_kill", "leader_pause", "leader_isolation"])
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        "leader_kill",
+        "leader_pause",
+        "leader_isolation",
+        "leader_silent_kill",
+        "leader_only_sends",
+        "leader_only_receives",
+    ],
+)
 def test_each_leader_fault_causes_an_election(cluster_directory, scenario):
     figures = run_scenario(cluster_directory, scenario, "--bursts", 1)
     assert figures["elections"] - figures["spurious"] >= 2

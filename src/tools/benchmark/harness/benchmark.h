@@ -64,6 +64,11 @@ class Benchmark {
   /// Spreads the consoles over the voters again, with connections for one burst.
   void reconnect_consoles() { reconnect_consoles(get_rig().list_nodes(Role::kVoter)); }
   void reconnect_consoles(const std::vector<NodeId>& voters);
+  /// The same with two voters per console, which Submission::has_copy requires.
+  void reconnect_consoles_redundantly() {
+    load_generator_.open_redundant_connections(options_.burst_size);
+    wait_for_replies();
+  }
 
   /// Waits until the cluster is healthy. VerifierInput is missing unless the term is above
   /// `previous_term`.

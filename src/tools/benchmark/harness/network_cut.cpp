@@ -65,7 +65,8 @@ void enter_private_network() {
   NetworkCut::end_cut();
 }
 
-NetworkCut::NetworkCut(const ClusterConfig& config, VoterSet voters) : nft_input_(start_nft()) {
+NetworkCut::NetworkCut(const ClusterConfig& config, VoterSet voters, CutDirection direction)
+    : nft_input_(start_nft()) {
   std::vector<std::string> cut_hosts;
   std::vector<std::string> other_hosts;
   for (const auto& node : config.nodes) {
@@ -76,12 +77,14 @@ NetworkCut::NetworkCut(const ClusterConfig& config, VoterSet voters) : nft_input
   rules_ = fmt::format(R"(table ip cut {{
     chain input {{
       type filter hook input priority raw
-      ip saddr {{ {0} }} ip daddr {{ {1} }} drop
-      ip daddr {{ {0} }} ip saddr {{ {1} }} drop
+      ip saddr {{ {0} }} ip daddr {{ {1} }} {2}
+      ip daddr {{ {0} }} ip saddr {{ {1} }} {3}
     }}
   }}
 )",
-                       fmt::join(cut_hosts, ","), fmt::join(other_hosts, ","));
+                       fmt::join(cut_hosts, ","), fmt::join(other_hosts, ","),
+                       direction == CutDirection::kIncoming ? "accept" : "drop",
+                       direction == CutDirection::kOutgoing ? "accept" : "drop");
 }
 
 void NetworkCut::start_cut() {

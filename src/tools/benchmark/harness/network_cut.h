@@ -12,12 +12,16 @@ namespace cuelock {
 /// any thread starts. Throws std::runtime_error where namespaces or nft are unavailable.
 void enter_private_network();
 
+/// The packets that the cut voters lose.
+enum class CutDirection : std::uint8_t { kBoth, kIncoming, kOutgoing };
+
 /// Drops every packet between some voters and the other nodes, with nftables. Clients still reach
 /// all voters. Requires `enter_private_network`. At most one cut is active at a time.
 class NetworkCut {
  public:
   /// Starts nft with the priority of the calling thread, so that `start_cut` need not wait for it.
-  NetworkCut(const ClusterConfig& config, VoterSet voters);
+  NetworkCut(const ClusterConfig& config, VoterSet voters,
+             CutDirection direction = CutDirection::kBoth);
 
   /// Both return when the change is in effect, and throw std::runtime_error if nft fails.
   void start_cut();

@@ -15,7 +15,8 @@ constexpr Duration kStartDelayPerSubmission = 500ns;
 
 }  // namespace
 
-LoadGenerator::LoadGenerator(const ClusterConfig& config, std::size_t console_count) {
+LoadGenerator::LoadGenerator(const ClusterConfig& config, std::size_t console_count)
+    : config_(config), console_count_(console_count) {
   // A burst needs one connection per request, and the default soft limit is 1,024 descriptors.
   raise_descriptor_limit();
   for (std::size_t index = 0; index < console_count; ++index) {
@@ -26,16 +27,25 @@ LoadGenerator::LoadGenerator(const ClusterConfig& config, std::size_t console_co
 LoadGenerator::~LoadGenerator() = default;
 
 void LoadGenerator::open_connections(std::size_t request_count, const std::vector<NodeId>& voters) {
-  const auto connection_count = (request_count + consoles_.size() - 1) / consoles_.size();
+  const auto connection_count = (request_count + console_count_ - 1) / console_count_;
   for (std::size_t index = 0; index < consoles_.size(); ++index) {
-    consoles_[index]->open_connections(connection_count, voters.at(index % voters.size()));
+    const auto voter_index = (index % console_count_) + (index / console_count_);
+    consoles_[index]->open_connections(connection_count, voters.at(voter_index % voters.size()));
   }
+}
+
+void LoadGenerator::open_redundant_connections(std::size_t request_count) {
+  while (consoles_.size() < 2 * console_count_)
+    consoles_.push_back(std::make_unique<Console>(config_, consoles_.size() - console_count_));
+  open_connections(request_count, config_.rig.list_nodes(Role::kVoter));
 }
 
 LocalTime LoadGenerator::start_load(std::vector<Submission> submissions) {
   std::vector<std::vector<Console::ExchangePointer>> exchanges(consoles_.size());
   for (auto& submission : submissions) {
-    const auto index = submission.console_index.value_or(submission_count_++ % consoles_.size());
+    const auto index = submission.console_index.value_or(submission_count_++ % console_count_);
+    if (const auto second = index + console_count_; submission.has_copy)
+      exchanges.at(second).push_back(consoles_.at(second)->prepare_exchange(submission));
     exchanges.at(index).push_back(consoles_[index]->prepare_exchange(std::move(submission)));
   }
   const auto start =

@@ -23,6 +23,8 @@ class LoadGenerator {
   /// Assigns the consoles to `voters` in turn, and starts to open enough connections for
   /// `request_count` concurrent requests.
   void open_connections(std::size_t request_count, const std::vector<NodeId>& voters);
+  /// The same, and as many connections to each console's next voter, for Submission::has_copy.
+  void open_redundant_connections(std::size_t request_count);
 
   /// Serialises `submissions` and assigns them to the consoles in turn. Returns the time to which
   /// their offsets refer, which is a few milliseconds in the future.
@@ -36,6 +38,9 @@ class LoadGenerator {
   [[nodiscard]] std::size_t count_acknowledgements() const;
 
  private:
+  const ClusterConfig& config_;
+  const std::size_t console_count_;
+  /// The consoles, followed by a second instance of each once there are redundant connections.
   std::vector<std::unique_ptr<Console>> consoles_;
   std::size_t submission_count_ = 0;
 };

@@ -25,6 +25,8 @@ struct Submission {
   /// By default the consoles take submissions in turn.
   std::optional<std::size_t> console_index;
   bool allows_retry = true;
+  /// The console also sends it, with the same request ids, to its second voter.
+  bool has_copy = false;
 };
 
 /// A stream of single cues is a pattern with a `burst_size` of 1.

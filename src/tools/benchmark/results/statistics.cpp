@@ -123,10 +123,9 @@ CueStatistics compute_cue_statistics(std::span<const ClientAttempt> attempts,
 
 Duration find_longest_gap(std::span<const ClientAttempt> attempts, TimeInterval interval) {
   std::vector<LocalTime> times{interval.start};
-  for (const auto& attempt : attempts) {
-    if (interval.contains(attempt.intended_at) && get_acknowledged_frame(attempt)) {
-      times.push_back(attempt.replied_at);
-    }
+  for (const auto& [request_id, cue] : merge_attempts(attempts)) {
+    if (interval.contains(cue.intended_at) && cue.assigned_frame)
+      times.push_back(cue.acknowledged_at);
   }
   std::ranges::sort(times);
   auto longest_gap = std::max(Duration::zero(), interval.end - times.back());

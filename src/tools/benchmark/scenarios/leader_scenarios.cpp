@@ -14,24 +14,33 @@ constexpr Duration kMaxFaultDelayInBurst = 5ms;
 /// Every trial has an election, even if its cues were acknowledged before the fault.
 constexpr Duration kMinFaultDuration = 300ms;
 
+std::optional<CutDirection> get_cut_direction(LeaderFault fault) {
+  if (fault == LeaderFault::kKill || fault == LeaderFault::kPause) return std::nullopt;
+  if (fault == LeaderFault::kOnlySends) return CutDirection::kIncoming;
+  return fault == LeaderFault::kOnlyReceives ? CutDirection::kOutgoing : CutDirection::kBoth;
+}
+
+bool kills_leader(LeaderFault fault) {
+  return fault == LeaderFault::kKill || fault == LeaderFault::kSilentKill;
+}
+
 void inject_fault(Benchmark& benchmark, LeaderFault fault, NodeId leader, LocalTime time) {
   auto& cluster = benchmark.get_cluster();
   set_thread_priority(Priority::kSink);  // A burst can keep every core busy.
   std::optional<NetworkCut> cut;
-  if (fault == LeaderFault::kIsolation) {
-    cut.emplace(cluster.get_config(), VoterSet().set(leader.value));
-  }
+  if (const auto direction = get_cut_direction(fault))
+    cut.emplace(cluster.get_config(), VoterSet().set(leader.value), *direction);
   cluster.sleep_until(time);
   if (cut) cut->start_cut();
   if (fault == LeaderFault::kPause) cluster.signal_node(leader, SIGSTOP);
-  if (fault == LeaderFault::kKill) cluster.kill_node(leader);
+  if (kills_leader(fault)) cluster.kill_node(leader);
   set_thread_priority(Priority::kNormal);
 }
 
 void end_fault(LocalCluster& cluster, LeaderFault fault, NodeId leader) {
-  if (fault == LeaderFault::kIsolation) NetworkCut::end_cut();
+  if (get_cut_direction(fault)) NetworkCut::end_cut();
   if (fault == LeaderFault::kPause) cluster.signal_node(leader, SIGCONT);
-  if (fault == LeaderFault::kKill) cluster.start_node(leader);
+  if (kills_leader(fault)) cluster.start_node(leader);
 }
 
 /// Returns the interval of the intended send times.
@@ -40,18 +49,22 @@ TimeInterval run_trial(Benchmark& benchmark, LeaderFault fault, const LoadPatter
   auto& cluster = benchmark.get_cluster();
   const auto before = cluster.wait_until_healthy();
   const auto leader = before.leader.value();
-  auto voters = benchmark.get_rig().list_nodes(Role::kVoter);
-  // Only a kill closes connections. Otherwise a console on the leader would measure its own
-  // timeout.
-  if (fault != LeaderFault::kKill) std::erase(voters, leader);
-  benchmark.reconnect_consoles(voters);
+  // Only a kill closes connections. Otherwise a console that used only the leader would measure its
+  // own timeout.
+  const bool has_copies = fault != LeaderFault::kKill;
+  has_copies ? benchmark.reconnect_consoles_redundantly() : benchmark.reconnect_consoles();
+  auto submissions =
+      plan_load(pattern, benchmark.get_rig().frame_rate.get_period(), benchmark.get_workload());
+  for (auto& submission : submissions) submission.has_copy = has_copies;
 
-  const auto interval = benchmark.start_load(pattern);
+  const auto interval = benchmark.start_submissions(std::move(submissions));
   const auto fault_time = interval.start + fault_delay;
   inject_fault(benchmark, fault, leader, fault_time);
-  cluster.sleep_until(fault_time + kMinFaultDuration);
-  benchmark.wait_for_replies();
+  cluster.sleep_until(std::max(fault_time, interval.end) + kMinFaultDuration);
+  // The copies that the leader has received get no answer before the fault ends.
+  if (!has_copies) benchmark.wait_for_replies();
   end_fault(cluster, fault, leader);
+  benchmark.wait_for_replies();
   const auto after = benchmark.expect_election(before.term);
   benchmark.record_fault({"a leader fault", {fault_time, read_slewed_clock()}, after.term});
   return interval;
@@ -85,6 +98,9 @@ BenchmarkResult run_leader_trials(Benchmark& benchmark, LeaderFault fault) {
       make_figure("gap_max_ms", stream_gap.max),
       make_figure("burst_gap_p50_ms", burst_gap.p50),
       make_figure("burst_gap_max_ms", burst_gap.max),
+      make_figure("screen_max_ms", std::chrono::duration_cast<Duration>(
+                                       result.cues.max_cue_to_screen_frames *
+                                       benchmark.get_rig().frame_rate.get_period())),
       make_decimal_figure("burst_max_frames", bursts.max_cue_to_screen_frames, 2),
       make_figure("burst_refusals", bursts.refusal_count),
       make_figure("refusals", result.cues.refusal_count)};

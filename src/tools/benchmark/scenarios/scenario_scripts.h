@@ -23,7 +23,14 @@ inline constexpr Duration kStreamInterval = 5ms;
 [[nodiscard]] BenchmarkResult run_slow_surface(Benchmark& benchmark);
 
 // leader_scenarios.cpp
-enum class LeaderFault : std::uint8_t { kKill, kPause, kIsolation };
+enum class LeaderFault : std::uint8_t {
+  kKill,
+  kPause,
+  kIsolation,
+  kSilentKill,
+  kOnlySends,
+  kOnlyReceives
+};
 [[nodiscard]] BenchmarkResult run_leader_trials(Benchmark& benchmark, LeaderFault fault);
 
 // overload_scenarios.cpp
