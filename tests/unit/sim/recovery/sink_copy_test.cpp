@@ -59,9 +59,15 @@ TEST_F(KnownBugSinkCopyTest, AcknowledgedCueSurvivesEveryVotersDiskIfTheSinksDis
 }
 
 TEST_F(KnownBugSinkCopyTest, ServiceChangeSurvivesEveryVotersDiskAndARestartOfTheSink) {
-  get_disk(sink_).delay_syncs(8ms, 8ms, 100ms);
-  ASSERT_THAT(send_request(make_request(ServiceChange{kSurface0, false})), is_acknowledged());
+  auto& disk = get_disk(sink_);
+  const auto previous_log = disk.read_log();
+  disk.delay_syncs(8ms, 8ms, 100ms);
+  const auto reply = send_request(make_request(ServiceChange{kSurface0, false}));
+  ASSERT_THAT(reply, is_acknowledged());
+  const bool is_synced = disk.get_synced_log().log.get_last_index() >= reply.log_index;
   cut_power(nodes_);
+  // A power loss keeps an unsynced write at random.
+  if (!is_synced) disk.replace_content(previous_log);
   erase_disks(voters_);
   start_nodes(nodes_);
   advance_time(3s);
