@@ -3,15 +3,12 @@
 #include <algorithm>
 
 namespace cuelock {
-namespace {
 
-constexpr Duration kRequestInterval = 5ms;
-
-}  // namespace
-
-Candidate::Candidate(NodeContext& context, VoterStore& store, bool leader_exited)
+Candidate::Candidate(NodeContext& context, VoterStore& store, Duration reply_timeout,
+                     bool leader_exited)
     : context_(context),
       store_(store),
+      reply_timeout_(reply_timeout),
       leader_exited_(leader_exited),
       highest_term_(store.get_term()) {}
 
@@ -21,7 +18,7 @@ void Candidate::start_vote(QuorumRule rule) {
   if (rule == QuorumRule::kForced) context_.record_event("forced_election");
   voting_ = true;
   vote_tracker_ = {.rule = rule};
-  next_request_time_ = context_.now;
+  retransmission_.reset();
   store_.get_hard_state().term = get_next_term(rule, highest_term_, context_.incarnation);
   store_.get_hard_state().voted_for = context_.incarnation;
 }
@@ -53,7 +50,9 @@ bool Candidate::poll(const RecoveryPermission& permission) {
       store_.get_hard_state().term =
           get_next_term(QuorumRule::kForced, highest_term_, context_.incarnation);
   }
-  if (context_.check_interval(next_request_time_, kRequestInterval)) {
+  // A vote is sent only after a sync.
+  const auto sync_duration = voting_ ? std::min(store_.get_sync_duration(), reply_timeout_) : 0ns;
+  if (retransmission_.check_due(context_, reply_timeout_ + sync_duration)) {
     for (const auto voter : context_.rig.list_nodes(Role::kVoter)) {
       if (voter == context_.id || vote_tracker_.granted_votes.at(voter.value)) continue;
       context_.send_message(

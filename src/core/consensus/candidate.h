@@ -1,9 +1,13 @@
 #pragma once
 
 #include "consensus/quorum.h"
+#include "consensus/retransmission_timer.h"
 #include "consensus/voter_store.h"
 
 namespace cuelock {
+
+/// Covers the wake-ups of two voters, which a short round trip does not predict.
+inline constexpr Duration kMinReplyTimeout = 2ms;
 
 /// What a candidate must know before it counts recovering voters.
 struct RecoveryPermission {
@@ -19,7 +23,9 @@ struct RecoveryPermission {
 /// rule can be met; the vote follows only if one can.
 class Candidate {
  public:
-  Candidate(NodeContext& context, VoterStore& store, bool leader_exited = false);
+  /// A request without a reply is repeated after `reply_timeout`.
+  Candidate(NodeContext& context, VoterStore& store, Duration reply_timeout = kMinReplyTimeout,
+            bool leader_exited = false);
 
   /// Raises the term and requests votes.
   void start_vote(QuorumRule rule);
@@ -36,11 +42,12 @@ class Candidate {
 
   NodeContext& context_;
   VoterStore& store_;
+  Duration reply_timeout_;
   bool leader_exited_;
   bool voting_ = false;
   VoteTracker vote_tracker_;
   Term highest_term_;
-  LocalTime next_request_time_ = kDistantPast;
+  RetransmissionTimer retransmission_;
 };
 
 }  // namespace cuelock

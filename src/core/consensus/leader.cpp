@@ -11,8 +11,8 @@ constexpr Duration kHealthTimeout = 50ms;
 constexpr Duration kQuorumTimeout = 150ms;
 /// A link may pass heartbeats but no large datagram. Loss delays a large entry for less than this.
 constexpr Duration kMaxStallDuration = 2s;
-/// Every later datagram of a batch with a gap is rejected too; one rewind answers them all.
-constexpr Duration kMinRewindInterval = 1ms;
+/// Less than kHeartbeatInterval, so that only one heartbeat follows the last answered one.
+constexpr Duration kMinSilenceTimeout = 4ms;
 constexpr std::int64_t kMaxInFlightEntryCount = 2048;
 /// A follower empties its socket faster than the leader fills it.
 constexpr int kMaxBatchesPerPoll = 4;
@@ -32,7 +32,8 @@ Leader::Leader(NodeContext& context, VoterStore& store, const VoteTracker& vote_
       vote_tracker_(vote_tracker),
       first_index_(store.append_operation(TermStart{})),
       progress_(context.rig.voter_count),
-      pipelines_(context.rig.voter_count, {first_index_ - 1, first_index_ - 1}) {
+      pipelines_(context.rig.voter_count, {first_index_ - 1, first_index_ - 1}),
+      links_(context.rig.voter_count) {
   for (std::size_t voter = 0; voter < progress_.size(); ++voter) {
     if (const auto recovery_state = vote_tracker.granted_votes.at(voter)) {
       progress_[voter] = {.incarnation = vote_tracker.incarnations.at(voter),
@@ -72,9 +73,14 @@ void Leader::receive_reply(const Origin& origin, const AppendReply& reply) {
   progress.has_fast_sink_link = reply.has_fast_sink_link;
   progress.reply_time = context_.now;
 
+  auto& link = links_[origin.node.value];
+  link.unanswered_since = kDistantFuture;
+  if (reply.request_sent_at) link.round_trips.add_sample(origin.arrival - *reply.request_sent_at);
+
+  // Every later datagram of a batch with a gap is rejected too; one rewind answers them all.
   auto& pipeline = pipelines_[origin.node.value];
   if (reply.resend_after && (*reply.resend_after < pipeline.window_start ||
-                             context_.now >= pipeline.rewind_time + kMinRewindInterval)) {
+                             reply.request_sent_at >= pipeline.rewind_time)) {
     const auto after = std::min(*reply.resend_after, pipeline.sent_index);
     pipeline = {after, after, context_.now};
   }
@@ -105,7 +111,9 @@ void Leader::poll() {
     vote_tracker_.rule = QuorumRule::kOrdinary;
 }
 
-void Leader::send_requests(LogIndex commit_index, const LeaderNotice& notice) {
+void Leader::send_requests(LogIndex commit_index, const LeaderNotice& notice, Duration peak_gap) {
+  const auto reply_timeout = get_reply_timeout();
+  if (is_majority_silent(reply_timeout)) return context_.wake_at(context_.now + kHeartbeatInterval);
   if (commit_index != sent_commit_index_ || notice.accepting != sent_accepting_) {
     next_heartbeat_time_ = context_.now;
   }
@@ -132,12 +140,17 @@ void Leader::send_requests(LogIndex commit_index, const LeaderNotice& notice) {
       std::ranges::move(log.copy_batch(slices.back().get_last_index(), last),
                         std::back_inserter(slices));
     }
+    for (const auto voter : voters) {
+      auto& unanswered_since = links_[voter.value].unanswered_since;
+      unanswered_since = std::min(unanswered_since, context_.now);
+    }
     for (auto& slice : slices) {
       for (const auto voter : voters) pipelines_[voter.value].sent_index = slice.get_last_index();
       context_.multicast_message(
           voters, AppendRequest{store_.get_term(), std::move(slice), commit_index, readmit_index,
                                 progress_[voters.front().value].incarnation,
-                                get_healthy_voters(commit_index), notice, ++sent_count_});
+                                get_healthy_voters(commit_index), notice, ++sent_count_,
+                                context_.now, reply_timeout, peak_gap});
     }
   }
 }
@@ -160,6 +173,26 @@ bool Leader::has_live_quorum() const {
   return has_quorum_where(vote_tracker_.rule, [&](const Progress& progress) {
     return context_.now - progress.reply_time < kQuorumTimeout && progress.can_store_entries();
   });
+}
+
+Duration Leader::get_reply_timeout() const {
+  std::vector<Duration> timeouts;
+  for (std::size_t voter = 0; voter < links_.size(); ++voter) {
+    const auto timeout = links_[voter].round_trips.get_timeout({});
+    if (timeout > Duration() && context_.now - progress_[voter].reply_time < kQuorumTimeout)
+      timeouts.push_back(timeout);
+  }
+  const auto follower_count = links_.size() / 2;
+  if (follower_count == 0 || timeouts.size() < follower_count) return {};
+  std::ranges::sort(timeouts);
+  return timeouts[follower_count - 1];
+}
+
+bool Leader::is_majority_silent(Duration reply_timeout) const {
+  const auto deadline = context_.now - std::max(reply_timeout, kMinSilenceTimeout);
+  const auto silent_count = std::ranges::count_if(
+      links_, [&](const Link& link) { return link.unanswered_since < deadline; });
+  return reply_timeout > Duration() && 2 * silent_count >= std::ssize(links_);
 }
 
 VoterSet Leader::get_healthy_voters(LogIndex commit_index) const {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/round_trip_estimator.h"
 #include "consensus/quorum.h"
 #include "consensus/voter_store.h"
 
@@ -14,14 +15,19 @@ class Leader {
   Leader(NodeContext& context, VoterStore& store, const VoteTracker& vote_tracker);
 
   void receive_reply(const Origin& origin, const AppendReply& reply);
+  /// `voter` is in a pre-vote, so it no longer answers heartbeats, but it may follow the next one.
+  void observe_candidate(NodeId voter) { links_.at(voter.value).unanswered_since = kDistantFuture; }
   /// Updates this voter's own progress, and appends Readmit entries for recovering voters.
   void poll();
-  /// Sends new entries, and a heartbeat if anything in it has changed or one is due.
-  void send_requests(LogIndex commit_index, const LeaderNotice& notice);
+  /// Sends new entries, and a heartbeat if anything in it has changed or one is due. It sends
+  /// nothing while no majority answers, so that followers that still hear it elect another leader.
+  void send_requests(LogIndex commit_index, const LeaderNotice& notice, Duration peak_gap);
 
   /// The highest entry of this term that is durable on a quorum, or 0.
   [[nodiscard]] LogIndex find_commit_index() const;
   [[nodiscard]] bool has_live_quorum() const;
+  /// The time within which a majority answers, or 0 until that is measured.
+  [[nodiscard]] Duration get_reply_timeout() const;
   [[nodiscard]] VoterSet get_healthy_voters(LogIndex commit_index) const;
   /// This voter's own Readmit entry, or 0.
   [[nodiscard]] LogIndex get_readmit_index() const;
@@ -54,6 +60,14 @@ class Leader {
     LocalTime rewind_time = kDistantPast;
   };
 
+  struct Link {
+    RoundTripEstimator round_trips;
+    /// When the first request since the follower's last message was sent.
+    LocalTime unanswered_since = kDistantFuture;
+  };
+
+  [[nodiscard]] bool is_majority_silent(Duration reply_timeout) const;
+
   template <typename Predicate>
   [[nodiscard]] bool has_quorum_where(QuorumRule rule, Predicate predicate) const;
 
@@ -68,6 +82,7 @@ class Leader {
   LogIndex first_index_;
   std::vector<Progress> progress_;
   std::vector<Pipeline> pipelines_;
+  std::vector<Link> links_;
   std::int64_t sent_count_ = 0;
   LogIndex sent_commit_index_;
   bool sent_accepting_ = false;

@@ -8,7 +8,6 @@ namespace {
 
 /// How far a follower with a conflicting entry asks the leader to go back per round trip.
 constexpr std::int64_t kBacktrackEntryCount = 256;
-constexpr Duration kProbeInterval = 1ms;
 
 }  // namespace
 
@@ -32,11 +31,13 @@ void Raft::receive_message(const Origin& origin, const Message& message) {
                    auto* leader = std::get_if<Leader>(&role_);
                    if (leader != nullptr && reply.term == store_.get_term()) {
                      leader->receive_reply(origin, reply);
+                     check_needless_election(origin);
                    }
                  },
                  [&](const Handover& handover) {
                    if (handover.term != store_.get_term()) return;
-                   role_.emplace<Candidate>(context_, store_).start_vote(QuorumRule::kOrdinary);
+                   role_.emplace<Candidate>(context_, store_, reply_timeout_)
+                       .start_vote(QuorumRule::kOrdinary);
                  },
                  [&](const ReadmissionQuery& query) {
                    if (!get_leader()) marker_verifier_.answer_query(origin, query);
@@ -56,6 +57,19 @@ void Raft::handle_pre_vote(const Origin& origin, const VoteRequest& request) {
       request.last_position >= store_.get_log().get_last_position();
   context_.send_message(origin.node, VoteReply{store_.get_term(), origin.incarnation, true, granted,
                                                store_.get_recovery_state()});
+  if (granted) yield_to_candidate(origin.node, request.last_position);
+  if (auto* leader = std::get_if<Leader>(&role_)) leader->observe_candidate(origin.node);
+}
+
+void Raft::yield_to_candidate(NodeId voter, LogPosition last_position) {
+  // The voters' timeouts differ, so ranks alone do not separate their attempts. Of two that
+  // overlap, each candidate has the other's request before it has its own replies.
+  const auto* candidate = std::get_if<Candidate>(&role_);
+  if (candidate != nullptr &&
+      (candidate->is_voting() || (last_position == store_.get_log().get_last_position() &&
+                                  timer_.get_rank(voter) > timer_.get_rank(context_.id))))
+    return;
+  if (timer_.defer_attempt(2 * reply_timeout_) && candidate != nullptr) step_down();
 }
 
 void Raft::handle_vote(const Origin& origin, const VoteRequest& request) {
@@ -81,13 +95,17 @@ void Raft::handle_append(const Origin& origin, const AppendRequest& request) {
   }
   observe_term(request.term);
   timer_.observe_leader(origin.node);
+  silent_leader_.reset();
   auto& follower = become_follower();
   follower.leader = origin.node;
-  follower.reply_due = true;
+  follower.request_sent_at = std::max(follower.request_sent_at, {request.sent_at});
+  follower.probe_timer.reset();
   if (request.sequence >= follower.last_sequence) {
     follower.last_sequence = request.sequence;
     notice_ = request.notice;
     healthy_voters_ = request.healthy_voters;
+    timer_.add_gap(request.peak_gap);
+    set_reply_timeout(request.reply_timeout);
   }
   if (request.readmit_incarnation == context_.incarnation && follower.readmit_index == LogIndex()) {
     follower.readmit_index = request.readmit_index;
@@ -105,6 +123,20 @@ void Raft::handle_append(const Origin& origin, const AppendRequest& request) {
     follower.resend_after = std::min(after, follower.resend_after.value_or(after));
   }
   commit_index_ = std::max(commit_index_, std::min(request.commit_index, follower.received_index));
+}
+
+void Raft::check_needless_election(const Origin& origin) {
+  if (!silent_leader_ || silent_leader_->id != origin.node) return;
+  const auto gap = origin.arrival - silent_leader_->contact_time;
+  silent_leader_.reset();
+  if (gap > kMaxNoiseGap) return;
+  context_.record_event("needless_election");
+  ++needless_election_count_;
+  timer_.add_gap(gap);
+}
+
+void Raft::set_reply_timeout(Duration timeout) {
+  if (timeout > Duration()) reply_timeout_ = std::max(timeout, kMinReplyTimeout);
 }
 
 void Raft::merge_slice(const LogSlice& slice) {
@@ -126,6 +158,7 @@ void Raft::adopt_released_slice(const LogSlice& slice) {
 }
 
 void Raft::poll(bool may_campaign, const RecoveryPermission& permission) {
+  timer_.observe_poll(get_leader() && !is_leader());
   // However slow the disk, an election gets its full timeout after the vote is synced.
   if (!get_leader() && !store_.is_vote_durable() &&
       store_.get_hard_state().voted_for != Incarnation())
@@ -140,8 +173,10 @@ void Raft::poll(bool may_campaign, const RecoveryPermission& permission) {
 
 void Raft::poll_election(bool may_campaign, const RecoveryPermission& permission) {
   if (context_.now >= timer_.get_deadline(store_.get_recovery_state())) {
+    if (const auto leader = get_leader(); leader && !timer_.has_leader_exited())
+      silent_leader_ = {*leader, timer_.get_contact_time()};
     timer_.start_attempt();
-    role_.emplace<Candidate>(context_, store_);
+    role_.emplace<Candidate>(context_, store_, reply_timeout_, timer_.has_leader_exited());
   }
   auto* candidate = std::get_if<Candidate>(&role_);
   if (candidate == nullptr) return;
@@ -162,6 +197,7 @@ void Raft::poll_election(bool may_campaign, const RecoveryPermission& permission
 void Raft::poll_leader(Leader& leader) {
   timer_.observe_leader(context_.id);
   leader.poll();
+  set_reply_timeout(leader.get_reply_timeout());
   commit_index_ = std::max(commit_index_, leader.find_commit_index());
   healthy_voters_ = leader.get_healthy_voters(commit_index_);
   check_readmission(leader.get_readmit_index());
@@ -201,11 +237,12 @@ void Raft::flush(const LeaderNotice& notice) {
   store_.start_write();
   if (auto* leader = std::get_if<Leader>(&role_)) {
     notice_ = notice;
-    leader->send_requests(commit_index_, notice);
+    leader->send_requests(commit_index_, notice, timer_.get_peak_gap());
     return;
   }
   if (auto* follower = std::get_if<Follower>(&role_)) send_replies(*follower);
   context_.wake_at(timer_.get_deadline(store_.get_recovery_state()));
+  if (get_leader()) context_.wake_at(context_.now + ElectionTimer::get_max_sleep());
 }
 
 void Raft::send_replies(Follower& follower) {
@@ -221,16 +258,16 @@ void Raft::send_replies(Follower& follower) {
   const auto durable_index = std::min(follower.received_index, store_.get_durable().last_index);
   // A silent leader's host tells whether its process has ended, long before the election timeout.
   const bool probe_due = follower.leader && context_.check_deadline(timer_.get_overdue_time()) &&
-                         context_.check_interval(follower.next_probe_time, kProbeInterval);
+                         follower.probe_timer.check_due(context_, reply_timeout_);
   if (follower.leader &&
-      (follower.reply_due || probe_due || durable_index > follower.reported_durable_index)) {
+      (follower.request_sent_at || probe_due || durable_index > follower.reported_durable_index)) {
     context_.send_message(
         *follower.leader,
         AppendReply{state.term, follower.received_index, durable_index, follower.resend_after,
                     store_.get_recovery_state(), store_.get_sync_duration(),
-                    sink_round_trips_.is_fast(context_.now)},
+                    sink_round_trips_.is_fast(context_.now), follower.request_sent_at},
         probe_due ? Delivery::kProbe : Delivery::kUrgent);
-    follower.reply_due = false;
+    follower.request_sent_at.reset();
     follower.resend_after.reset();
     follower.reported_durable_index = durable_index;
   }

@@ -41,6 +41,12 @@ class Raft {
   /// The last values from the leader; meaningful only while there is one.
   [[nodiscard]] const LeaderNotice& get_notice() const { return notice_; }
   [[nodiscard]] VoterSet get_healthy_voters() const { return healthy_voters_; }
+  /// The time within which a majority of the voters answers, as last measured by a leader.
+  [[nodiscard]] Duration get_reply_timeout() const { return reply_timeout_; }
+  [[nodiscard]] Duration get_election_timeout() const { return timer_.get_timeout(); }
+  [[nodiscard]] std::int64_t get_needless_election_count() const {
+    return needless_election_count_;
+  }
   /// How far the sink may trust this voter's clock bound. The sink must start before distrusted
   /// voters can confirm each other.
   [[nodiscard]] RecoveryState get_clock_recovery_state() const {
@@ -58,15 +64,25 @@ class Raft {
     LogIndex reported_durable_index;
     LogIndex readmit_index;
     std::optional<LogIndex> resend_after;
-    bool reply_due = false;
-    LocalTime next_probe_time = kDistantPast;
+    /// Set while a request is unanswered: the latest `sent_at`.
+    std::optional<LocalTime> request_sent_at;
+    RetransmissionTimer probe_timer;
     /// The candidate that gets this voter's reply when the vote is durable.
     std::optional<NodeId> waiting_candidate;
   };
 
+  /// The leader whose silence started this voter's campaign.
+  struct SilentLeader {
+    NodeId id;
+    LocalTime contact_time;
+  };
+
   void handle_pre_vote(const Origin& origin, const VoteRequest& request);
+  void yield_to_candidate(NodeId voter, LogPosition last_position);
   void handle_vote(const Origin& origin, const VoteRequest& request);
   void handle_append(const Origin& origin, const AppendRequest& request);
+  void check_needless_election(const Origin& origin);
+  void set_reply_timeout(Duration timeout);
   void merge_slice(const LogSlice& slice);
   void poll_election(bool may_campaign, const RecoveryPermission& permission);
   void poll_leader(Leader& leader);
@@ -84,6 +100,9 @@ class Raft {
   LeaderNotice notice_;
   VoterSet healthy_voters_;
   RoundTripMonitor sink_round_trips_;
+  Duration reply_timeout_ = kMinReplyTimeout;
+  std::optional<SilentLeader> silent_leader_;
+  std::int64_t needless_election_count_ = 0;
 };
 
 }  // namespace cuelock

@@ -109,6 +109,11 @@ struct AppendRequest {
   VoterSet healthy_voters;
   LeaderNotice notice;
   std::int64_t sequence = 0;
+  LocalTime sent_at;
+  /// The time within which a majority answers the leader, or 0 until that is measured.
+  Duration reply_timeout{};
+  /// The leader's ElectionTimer::get_peak_gap, which includes its own stalls.
+  Duration peak_gap{};
 };
 
 struct AppendReply {
@@ -122,6 +127,8 @@ struct AppendReply {
   RecoveryState recovery_state = RecoveryState::kEmpty;
   Duration sync_duration{};
   bool has_fast_sink_link = false;
+  /// The `sent_at` of the latest request, if this is the first reply to it.
+  std::optional<LocalTime> request_sent_at;
 };
 
 /// Asks the receiver to start an election at once.
@@ -218,6 +225,8 @@ struct ReleaseReport {
   /// With `is_release_unknown`: the last tick known of an earlier sink, as in ClockBound.
   ShowTime presented_time;
   LogPosition presented_release;
+  /// In the first report after a request: the `sequence` of the latest request of `round`.
+  std::int64_t request_sequence = 0;
 
   bool operator==(const ReleaseReport&) const = default;
 };

@@ -106,6 +106,9 @@ struct ClusterStatus {
   VoterSet healthy_voters;
   /// Set on voters.
   std::optional<RecoveryState> recovery_state;
+  std::optional<Duration> election_timeout;
+  /// The elections that this process has won against a leader that was only late.
+  std::int64_t needless_election_count = 0;
   Term term;
   LogIndex last_index;
   LogIndex release_index;

@@ -7,6 +7,7 @@ namespace {
 
 /// Cues are still stamped through a sink restart of this length, and then deferred.
 constexpr Duration kSinkTimeout = 250ms;
+constexpr Duration kFirstReportTimeout = 20ms;
 /// Time for the report of a release made just before the cutoff to arrive.
 constexpr Duration kReportDelay = 1ms;
 /// Exceeds the longest backoff of a Reschedule.
@@ -29,7 +30,7 @@ ReleaseCoordinator::ReleaseCoordinator(NodeContext& context, VoterStore& store,
 
 void ReleaseCoordinator::receive_report(NodeId sender, const ReleaseReport& report) {
   state_machine_.follow_log();
-  link_.observe_report(sender);
+  link_.observe_report(sender, report);
   if (report.round != request_.round) return;
   if (is_round_open() && report.sink_incarnation != request_.sink_incarnation) {
     context_.record_event("sink_restart_detected");
@@ -88,6 +89,10 @@ bool ReleaseCoordinator::is_clock_behind_log() const {
 
 bool ReleaseCoordinator::is_accepting() const {
   return context_.now - presenting_time_ < kSinkTimeout && is_clock_current();
+}
+
+bool ReleaseCoordinator::is_starting() const {
+  return report_sequence_ == 0 && context_.now - start_time_ < kFirstReportTimeout;
 }
 
 void ReleaseCoordinator::start_round() {

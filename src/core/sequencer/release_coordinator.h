@@ -30,6 +30,8 @@ class ReleaseCoordinator {
 
   [[nodiscard]] Term get_term() const { return request_.round.term; }
   [[nodiscard]] bool is_accepting() const;
+  /// The term has just begun, and the sink's first report is still to be expected.
+  [[nodiscard]] bool is_starting() const;
   [[nodiscard]] LogIndex get_release_index() const { return release_index_; }
   [[nodiscard]] const SurfaceSet& get_dark_surfaces() const { return dark_surfaces_; }
 
@@ -66,6 +68,7 @@ class ReleaseCoordinator {
   ShowTime sink_clock_era_;
   std::int64_t sink_generation_ = 0;
   SurfaceSet dark_surfaces_;
+  LocalTime start_time_ = context_.now;
   LocalTime presenting_time_ = kDistantPast;
 };
 

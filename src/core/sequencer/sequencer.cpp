@@ -98,8 +98,8 @@ void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters,
                      const std::vector<LocalTime>& outage_starts) {
   observe_health(healthy_voters);
   outage_starts_ = outage_starts;
-  if (!is_accepting()) batcher_.clear();
-  if (batcher_.is_batch_due(commit_index, coordinator_.get_release_index())) {
+  if (!is_accepting() && !is_starting()) batcher_.clear();
+  if (is_accepting() && batcher_.is_batch_due(commit_index, coordinator_.get_release_index())) {
     const auto inputs = get_stamp_inputs();
     batcher_.take_batch([&](const auto& requests) { return stamp_requests(requests, inputs); });
   }

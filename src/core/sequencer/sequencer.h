@@ -30,6 +30,8 @@ class Sequencer {
 
   [[nodiscard]] Term get_term() const { return coordinator_.get_term(); }
   [[nodiscard]] bool is_accepting() const { return coordinator_.is_accepting(); }
+  /// Until the sink's first report, requests wait in the queue.
+  [[nodiscard]] bool is_starting() const { return coordinator_.is_starting(); }
 
  private:
   [[nodiscard]] StampInputs get_stamp_inputs() const;

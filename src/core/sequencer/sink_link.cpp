@@ -3,23 +3,36 @@
 namespace cuelock {
 namespace {
 
-constexpr Duration kRetransmitInterval = 3ms;
+constexpr Duration kMinReportTimeout = 2ms;
+/// Applies until the first round trip of the term is measured.
+constexpr Duration kInitialReportTimeout = 5ms;
 constexpr Duration kIdleInterval = 20ms;
-constexpr Duration kRelayDelay = 8ms;
+/// A result follows its request after the round trips for the holds and the confirmations.
+constexpr int kResultTimeoutFactor = 3;
+/// A shorter silence can be one long step of the sink.
+constexpr Duration kMinRelayDelay = 8ms;
+constexpr std::size_t kMaxSendTimeCount = 64;
 
 }  // namespace
 
 void SinkLink::send_request(ReleaseRequest request, bool awaiting_report) {
+  // The sink only discards results up to `decided_index`, so that can wait for the next request.
+  sent_request_.decided_index = request.decided_index;
   request.sequence = sent_request_.sequence;
-  if (request != sent_request_) next_send_time_ = context_.now;
-  const auto interval = awaiting_report ? kRetransmitInterval : kIdleInterval;
-  if (!context_.check_interval(next_send_time_, interval)) return;
+  if (request != sent_request_ || (!unanswered_sequence_ && is_request_due(awaiting_report))) {
+    unanswered_sequence_ = request.sequence + 1;
+    retransmission_.reset();
+  }
+  if (!unanswered_sequence_ || !retransmission_.check_due(context_, get_timeout())) return;
   ++request.sequence;
   sent_request_ = request;
+  send_times_.push_back(context_.now);
+  if (send_times_.size() > kMaxSendTimeCount) send_times_.pop_front();
   unanswered_since_ = std::min(unanswered_since_, context_.now);
 
   std::vector<NodeId> destinations{context_.rig.get_sink()};
-  if (context_.now - unanswered_since_ >= kRelayDelay) {
+  // By then a request and its copy are lost.
+  if (context_.now - unanswered_since_ >= std::max(2 * get_timeout(), kMinRelayDelay)) {
     if (!std::exchange(relaying_, true)) context_.record_event("release_relayed");
     for (const auto voter : context_.rig.list_nodes(Role::kVoter)) {
       if (voter != context_.id) destinations.push_back(voter);
@@ -28,10 +41,29 @@ void SinkLink::send_request(ReleaseRequest request, bool awaiting_report) {
   context_.multicast_message(destinations, request);
 }
 
-void SinkLink::observe_report(NodeId sender) {
+bool SinkLink::is_request_due(bool awaiting_report) {
+  const auto interval = awaiting_report ? kResultTimeoutFactor * get_timeout() : kIdleInterval;
+  return context_.check_deadline(report_time_ + std::min(interval, kIdleInterval));
+}
+
+void SinkLink::observe_report(NodeId sender, const ReleaseReport& report) {
+  if (report.round.term != sent_request_.round.term) return;
+  report_time_ = context_.now;
+  if (report.request_sequence >= unanswered_sequence_) unanswered_sequence_.reset();
   if (!context_.rig.is_sink(sender)) return;
   unanswered_since_ = kDistantFuture;
   relaying_ = false;
+  const auto later_count =
+      std::max<std::int64_t>(sent_request_.sequence - report.request_sequence, 0);
+  if (later_count >= std::ssize(send_times_)) return;
+  const auto answered_end = send_times_.end() - later_count;
+  round_trips_.add_sample(context_.now - *std::prev(answered_end));
+  send_times_.erase(send_times_.begin(), answered_end);
+}
+
+Duration SinkLink::get_timeout() const {
+  return round_trips_.get_timeout(
+      round_trips_.get_round_trip() > Duration() ? kMinReportTimeout : kInitialReportTimeout);
 }
 
 }  // namespace cuelock

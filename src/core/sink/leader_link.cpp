@@ -25,9 +25,10 @@ void LeaderLink::receive_request(NodeId sender, const ReleaseRequest& request) {
 
 void LeaderLink::send_report(ReleaseReport report) {
   report.sequence = sent_report_.sequence;
-  if (!std::exchange(report_due_, false) && report == sent_report_) return;
+  if (!report_due_ && report == sent_report_) return;
   ++report.sequence;
   sent_report_ = report;
+  if (std::exchange(report_due_, false)) report.request_sequence = request_.sequence;
   for (NodeId voter; voter.value < context_.rig.voter_count; ++voter) {
     if (context_.now - delivery_times_.at(voter.value) < kRouteTimeout)
       context_.send_message(voter, report);

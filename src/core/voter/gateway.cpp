@@ -6,7 +6,9 @@ namespace {
 /// Requests wait this long for an election to end before they are refused.
 constexpr Duration kUnavailabilityGrace = 300ms;
 constexpr Duration kAdmissionInterval = 2ms;
-constexpr Duration kForwardInterval = 5ms;
+constexpr Duration kScanInterval = 5ms;
+/// How long the leader may keep a request for its next batch.
+constexpr Duration kBatchingDelay = 3ms;
 /// Added for each request ahead, so that a long queue is not sent again while the leader stamps it.
 constexpr Duration kQueueingDelay = 10us;
 /// Later requests wait this long behind an attempt that may turn out to be a new request.
@@ -115,7 +117,7 @@ std::vector<ForwardedRequests> Gateway::poll(const View& view) {
   retries_.send_messages(state_machine_.get_state().get_request_scope());
 
   if (scans_all || next_scan_time_ == kDistantFuture)
-    next_scan_time_ = context_.now + kForwardInterval;
+    next_scan_time_ = context_.now + kScanInterval;
   if (attempts_.empty()) next_scan_time_ = kDistantFuture;
   context_.wake_at(next_scan_time_);
   return std::exchange(forwarded_, {});
@@ -145,7 +147,7 @@ void Gateway::answer_show_attempts(RefusalReason unavailability,
     }
     return true;
   });
-  if (!show_attempts_.empty() && context_.check_interval(next_show_query_time_, kForwardInterval))
+  if (!show_attempts_.empty() && show_query_timer_.check_due(context_, reply_timeout_))
     retries_.request_reports(std::nullopt);
 }
 
@@ -177,7 +179,8 @@ std::optional<Reply> Gateway::advance_attempt(Attempt& attempt) {
   if (!attempt.received_frame) return make_refusal(RefusalReason::kSinkUnavailable);
   if (context_.now >= attempt.next_forward_time) {
     const auto doubling_count = std::min(attempt.forward_count++ / 2, kMaxForwardDoublingCount);
-    attempt.next_forward_time = context_.now + (kForwardInterval * (1 << doubling_count)) +
+    attempt.next_forward_time = context_.now +
+                                ((reply_timeout_ + kBatchingDelay) * (1 << doubling_count)) +
                                 (static_cast<std::int64_t>(unlogged_count_) * kQueueingDelay);
     // The leader skips it if it finds the id in a part of the log that this voter lacks.
     attempt.may_be_passed = true;
@@ -246,7 +249,8 @@ void Gateway::await_reports(Attempt& attempt, const RequestRecord& record) {
   const bool has_scope_ended = record.scope < state_machine_.get_state().get_request_scope();
   const auto waiting_time = context_.now - attempt.admission_time;
   if (context_.now >= attempt.next_query_time) {
-    attempt.next_query_time = context_.now + std::max(kForwardInterval, waiting_time / 8);
+    attempt.next_query_time =
+        context_.now + std::max({kScanInterval, reply_timeout_, waiting_time / 8});
     retries_.request_reports(has_scope_ended ? std::optional(record.log_index) : std::nullopt);
     if (has_scope_ended)
       attempt.report_deadline = std::min(attempt.report_deadline, context_.now + kReportTimeout);

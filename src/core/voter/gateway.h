@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "consensus/retransmission_timer.h"
 #include "voter/admission_control.h"
 #include "voter/go_failure_tracker.h"
 #include "voter/retry_classifier.h"
@@ -41,12 +42,17 @@ class Gateway {
                       std::optional<ShowFrame> received_frame, Arrival interval = {kDistantPast},
                       bool is_superseded = false);
   /// Acknowledges `attempt` once the log has every show load that was acknowledged before.
-  void confirm_show(AttemptId attempt) { show_attempts_.emplace_back(attempt, context_.now); }
+  void confirm_show(AttemptId attempt) {
+    show_attempts_.emplace_back(attempt, context_.now);
+    show_query_timer_.reset();
+  }
   /// Call it before `poll`, which sends its queries.
   void answer_show_attempts(RefusalReason unavailability, std::vector<AttemptReply>& replies);
   /// Answers what it can. Returns the requests to forward to the leader, in order, in messages that
   /// each fit a datagram where possible.
   [[nodiscard]] std::vector<ForwardedRequests> poll(const View& view);
+  /// The time within which other voters answer. No message is repeated sooner.
+  void set_reply_timeout(Duration timeout) { reply_timeout_ = timeout; }
   void observe_frame(ShowFrame frame) {
     retries_.observe_frame(frame);
     go_failure_.observe_frame(frame);
@@ -141,7 +147,8 @@ class Gateway {
   std::vector<ForwardedRequests> forwarded_;
   std::vector<AttemptReply> replies_;
   std::vector<std::pair<AttemptId, LocalTime>> show_attempts_;
-  LocalTime next_show_query_time_ = kDistantPast;
+  RetransmissionTimer show_query_timer_;
+  Duration reply_timeout_{};
   GoFailureTracker go_failure_{context_, state_machine_};
   LocalTime available_time_ = kDistantPast;
   std::vector<LocalTime> outage_starts_;

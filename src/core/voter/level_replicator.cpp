@@ -3,7 +3,6 @@
 namespace cuelock {
 namespace {
 
-constexpr Duration kCopyInterval = 5ms;
 /// A sync can delay a GO, so it is only the fallback.
 constexpr Duration kCopyTimeout = 20ms;
 constexpr Duration kCleanupInterval = 1s;
@@ -23,7 +22,7 @@ LevelReplicator::LevelReplicator(NodeContext& context, VoterStore& store, LevelC
 void LevelReplicator::add_attempt(AttemptId attempt) {
   const auto timeout = context_.rig.voter_count > 1 ? kCopyTimeout : Duration();
   attempts_.push_back({attempt, ++last_sequence_, context_.now + timeout});
-  next_copy_time_ = kDistantPast;
+  copy_timer_.reset();
 }
 
 void LevelReplicator::receive_copy(const Origin& origin, const LevelCopy& copy) {
@@ -37,7 +36,7 @@ void LevelReplicator::receive_reply(NodeId voter, const LevelCopyReply& reply) {
   sequence = std::max(sequence, reply.sequence);
 }
 
-void LevelReplicator::poll() {
+void LevelReplicator::poll(Duration reply_timeout) {
   auto& stored = store_.get_hard_state().fader_moves;
   // With its old time, a stored move would replace a later one after the next restart.
   if (levels_.take_time_change() && !stored.actions.empty()) stored = levels_.list_pending_moves();
@@ -53,7 +52,7 @@ void LevelReplicator::poll() {
   for (; !attempts_.empty() && context_.now >= attempts_.front().store_time + kRequestTimeout;
        attempts_.pop_front())
     replies_.push_back({attempts_.front().id, {ReplyStatus::kUnconfirmed}});
-  if (attempts_.empty() || !context_.check_interval(next_copy_time_, kCopyInterval)) return;
+  if (attempts_.empty() || !copy_timer_.check_due(context_, reply_timeout)) return;
   auto voters = context_.rig.list_nodes(Role::kVoter);
   std::erase(voters, context_.id);
   context_.multicast_message(voters, LevelCopy{levels_.list_pending_moves(), last_sequence_});

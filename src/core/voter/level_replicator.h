@@ -1,5 +1,6 @@
 #pragma once
 
+#include "consensus/retransmission_timer.h"
 #include "consensus/voter_store.h"
 #include "voter/level_coalescer.h"
 
@@ -18,7 +19,8 @@ class LevelReplicator {
   void add_attempt(AttemptId attempt);
   void receive_copy(const Origin& origin, const LevelCopy& copy);
   void receive_reply(NodeId voter, const LevelCopyReply& reply);
-  void poll();
+  /// A majority of the voters answers within `reply_timeout`.
+  void poll(Duration reply_timeout);
 
  private:
   struct WaitingAttempt {
@@ -41,7 +43,7 @@ class LevelReplicator {
   /// The same for the hard state, and for the disk.
   std::int64_t stored_sequence_ = 0;
   std::int64_t synced_sequence_ = 0;
-  LocalTime next_copy_time_ = kDistantPast;
+  RetransmissionTimer copy_timer_;
   LocalTime next_cleanup_time_ = kDistantPast;
 };
 

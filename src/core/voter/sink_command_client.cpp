@@ -3,7 +3,7 @@
 namespace cuelock {
 namespace {
 
-constexpr Duration kRetransmitInterval = 3ms;
+constexpr Duration kMinCommandTimeout = 2ms;
 constexpr Duration kReplicationInterval = 50ms;
 constexpr Duration kMinStalledAge = 80ms;
 constexpr Duration kMaxCoarseRoundTrip = 100ms;
@@ -124,6 +124,8 @@ void SinkCommandClient::observe_clock_reply(const Origin& origin, const ClockRep
   coarse_time_ = {{reply.bound.sink_generation, reply.bound.era, reply.received_at},
                   reply.probe_sent_at,
                   round_trip};
+  // The sink can hold a deferred probe for most of a frame.
+  round_trips_.add_sample(round_trip - (reply.sent_at - reply.received_at));
 }
 
 void SinkCommandClient::send_registers() {
@@ -165,7 +167,7 @@ void SinkCommandClient::poll(const LateMutePolicy& decide_late_mute, LogIndex co
     finish_command({ReplyStatus::kUnconfirmed});
   }
   if (!queue_.empty() && !queue_.front().command.writes.empty() &&
-      context_.check_interval(next_send_time_, kRetransmitInterval))
+      retransmission_.check_due(context_, round_trips_.get_timeout(kMinCommandTimeout)))
     send_queued_commands(decide_late_mute, commit_index);
 }
 
@@ -217,7 +219,7 @@ std::optional<RegisterVersion> SinkCommandClient::find_version(LocalTime time) c
 void SinkCommandClient::finish_command(Reply reply) {
   if (const auto attempt = queue_.front().attempt) replies_.push_back({*attempt, std::move(reply)});
   queue_.pop_front();
-  next_send_time_ = kDistantPast;
+  retransmission_.reset();
 }
 
 }  // namespace cuelock

@@ -3,7 +3,9 @@
 #include <deque>
 #include <functional>
 
+#include "base/round_trip_estimator.h"
 #include "clock/clock_follower.h"
+#include "consensus/retransmission_timer.h"
 #include "consensus/voter_store.h"
 #include "model/register_writer.h"
 
@@ -98,7 +100,8 @@ class SinkCommandClient {
   /// In the order of their arrival.
   std::vector<UnversionedCommand> unversioned_commands_;
   std::int64_t command_count_ = 0;
-  LocalTime next_send_time_ = kDistantPast;
+  RoundTripEstimator round_trips_;
+  RetransmissionTimer retransmission_;
   LocalTime next_replication_time_ = kDistantPast;
   std::int64_t sink_generation_ = 0;
 };

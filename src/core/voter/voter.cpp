@@ -181,7 +181,7 @@ void Voter::poll() {
   } else {
     process_requests();
   }
-  raft_.flush({release_, sequencer_ && sequencer_->is_accepting(), clock_.get_bound()});
+  raft_.flush({release_, sequencer_ && is_sequencer_accepting(), clock_.get_bound()});
   publisher_.publish_entries(raft_.get_healthy_voters(), raft_.get_leader(),
                              raft_.get_commit_index(), release_);
 }
@@ -203,7 +203,7 @@ void Voter::process_requests() {
       },
       raft_.get_commit_index());
   if (context_.now - sink_status_arrival_ > kMaxReleaseAge) command_client_.replicate_registers();
-  level_replicator_.poll();
+  level_replicator_.poll(raft_.get_reply_timeout());
   if (sequencer_) {
     sequencer_->chase_timecode(timecode_);
     sequencer_->poll(raft_.get_commit_index(), raft_.get_healthy_voters(),
@@ -237,6 +237,7 @@ void Voter::poll_gateway() {
   if (const auto frame = clock_.get_frame_at(context_.now)) gateway_.observe_frame(*frame);
   if (auto request = levels_.take_request())
     submit_request(LevelCoalescer::kAttempt, EncodedRequest(*request), {context_.now});
+  gateway_.set_reply_timeout(raft_.get_reply_timeout());
   gateway_.answer_show_attempts(get_unavailability(), replies_);
   auto requests = gateway_.poll(
       {store_.get_term(),
@@ -331,6 +332,12 @@ bool Voter::is_log_stale() const {
          (context_.rig.voter_count > 1 && context_.now - raft_arrival_time_ > kMaxLogAge);
 }
 
+bool Voter::is_sequencer_accepting() const {
+  // The waiting requests travel to a new leader while it opens its first round.
+  return sequencer_->is_accepting() || (sequencer_->is_starting() && sink_status_.presenting &&
+                                        context_.now - sink_status_arrival_ < kMaxReleaseAge);
+}
+
 std::optional<LogIndex> Voter::find_current_release() const {
   if (context_.now - sink_status_arrival_ > kMaxReleaseAge) return std::nullopt;
   if (log_.contains(release_)) return release_.index;
@@ -341,7 +348,7 @@ std::optional<LogIndex> Voter::find_current_release() const {
 RefusalReason Voter::get_unavailability() const {
   if (is_recovering()) return RefusalReason::kRecovering;
   if (!raft_.get_leader()) return RefusalReason::kNoQuorum;
-  const bool accepting = sequencer_ ? sequencer_->is_accepting() : raft_.get_notice().accepting;
+  const bool accepting = sequencer_ ? is_sequencer_accepting() : raft_.get_notice().accepting;
   if (!accepting || clock_.get_estimate() == nullptr) return RefusalReason::kSinkUnavailable;
   return RefusalReason::kNone;
 }
@@ -353,6 +360,8 @@ ClusterStatus Voter::get_status() const {
       .cue_log_failing = sink_status_.cue_log_failing,
       .leader = raft_.get_leader(),
       .recovery_state = store_.get_recovery_state(),
+      .election_timeout = raft_.get_election_timeout(),
+      .needless_election_count = raft_.get_needless_election_count(),
       .term = store_.get_term(),
       .last_index = log_.get_last_index(),
       .release_index = release_.index,

@@ -86,6 +86,7 @@ class Voter final : public Node {
   [[nodiscard]] bool is_sink_reachable() const;
   [[nodiscard]] bool lacks_released_entries() const;
   [[nodiscard]] bool is_log_stale() const;
+  [[nodiscard]] bool is_sequencer_accepting() const;
   /// Set if the sink has just reported its release, and the log has it or is not catching up.
   [[nodiscard]] std::optional<LogIndex> find_current_release() const;
   [[nodiscard]] RefusalReason get_unavailability() const;

@@ -38,9 +38,9 @@ CUELOCK_SCHEMA(VoteRequest, term, last_position, pre_vote, leader_exited)
 CUELOCK_SCHEMA(VoteReply, term, candidate, pre_vote, granted, recovery_state)
 CUELOCK_SCHEMA(LeaderNotice, release, accepting, clock_bound)
 CUELOCK_SCHEMA(AppendRequest, term, slice, commit_index, readmit_index, readmit_incarnation,
-               healthy_voters, notice, sequence)
+               healthy_voters, notice, sequence, sent_at, reply_timeout, peak_gap)
 CUELOCK_SCHEMA(AppendReply, term, received_index, durable_index, resend_after, recovery_state,
-               sync_duration, has_fast_sink_link)
+               sync_duration, has_fast_sink_link, request_sent_at)
 CUELOCK_SCHEMA(Handover, term)
 CUELOCK_SCHEMA(ForwardedRequests, received_frame, level_time, scope, sizes, payloads, last_sequence,
                predecessor_sequence, sender, log_position, is_ambiguous, uncertainty_frames,
@@ -58,7 +58,8 @@ CUELOCK_SCHEMA(Round, term, counter)
 CUELOCK_SCHEMA(ReleaseRequest, leader, round, sink_incarnation, reschedule_index, limit,
                decided_index, out_of_service, healthy_voters, sequence, logged_frame)
 CUELOCK_SCHEMA(ReleaseReport, round, sink_incarnation, clock_era, presenting, release, outcome,
-               dark_surfaces, is_release_unknown, sequence, presented_time, presented_release)
+               dark_surfaces, is_release_unknown, sequence, presented_time, presented_release,
+               request_sequence)
 CUELOCK_SCHEMA(SurfaceStatus, epoch, takeover_frame, on_air, standby, dark, content_differs,
                blocks_cues, drained)
 CUELOCK_SCHEMA(SinkStatus, release, term, presenting, frame_log_failing, surfaces, sent_at, mute,

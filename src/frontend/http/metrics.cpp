@@ -49,6 +49,13 @@ void write_cluster(const ClusterStatus& status, NodeId node, const std::vector<A
   writer.add_gauge("term", status.term.value, "The Raft term.");
   writer.add_gauge("last_index", status.last_index.value, "The last log entry.");
   writer.add_gauge("release_index", status.release_index.value, "The last released log entry.");
+  if (status.election_timeout) {
+    writer.add_gauge("election_timeout_seconds", to_seconds(*status.election_timeout),
+                     "How long this voter waits for a silent leader.");
+    writer.begin_metric("needless_elections_total", "counter",
+                        "Elections won against a leader that was only late.");
+    writer.add_sample("", status.needless_election_count);
+  }
   if (status.show_frame) {
     writer.add_gauge("show_frame", status.show_frame->value, "The current frame.");
     writer.add_gauge("clock_error_seconds", to_seconds(status.clock_error),

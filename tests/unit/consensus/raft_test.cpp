@@ -50,9 +50,39 @@ struct RaftTest : testing::Test {
         sender,
         AppendReply{store->get_term(), LogIndex(index), LogIndex(index), {}, recovery_state});
   }
+  /// Returns the time until this voter sends a vote request.
+  Duration wait_for_campaign() {
+    const auto start = context.now;
+    context.outbox.clear();
+    while (take_messages<VoteRequest>(context).empty() && context.now < start + 1s) {
+      context.now += 100us;
+      run_step();
+    }
+    return context.now - start;
+  }
+  void advance_time(Duration duration) {
+    for (const auto end = context.now + duration; context.now < end; run_step()) context.now += 1ms;
+  }
+  /// Voter 2 leads, so this voter has the first rank.
+  void deliver_heartbeats(int count, Duration interval = kHeartbeatInterval) {
+    for (int index = 0; index < count; ++index) {
+      advance_time(interval);
+      deliver_message(2, AppendRequest{.term = Term(1), .reply_timeout = 3ms});
+    }
+  }
+  /// Voter 1 answers each heartbeat after 1 ms.
+  void answer_heartbeats(int count) {
+    for (int index = 0; index < count; ++index) {
+      advance_time(kHeartbeatInterval);
+      deliver_message(1, AppendReply{.term = store->get_term(),
+                                     .received_index = store->get_log().get_last_index(),
+                                     .recovery_state = RecoveryState::kAdmitted,
+                                     .request_sent_at = context.now - 1ms});
+    }
+    context.outbox.clear();
+  }
   void win_election() {
-    context.now += 1s;
-    run_step();
+    wait_for_campaign();
     for (const bool pre_vote : {true, false}) {
       deliver_message(1, VoteReply{store->get_term(), context.incarnation, pre_vote, true,
                                    RecoveryState::kAdmitted});
@@ -143,6 +173,86 @@ TEST_F(RaftTest, LeaderWithoutRepliesStepsDown) {
   context.now += 1s;
   run_step();
   EXPECT_FALSE(raft->is_leader());
+}
+
+TEST_F(RaftTest, ElectionTimeoutFollowsTheHeartbeatGaps) {
+  deliver_heartbeats(1000);
+  EXPECT_EQ(raft->get_election_timeout(), 15ms);
+  deliver_heartbeats(1, 14ms);
+  EXPECT_EQ(raft->get_election_timeout(), 26ms);
+  deliver_heartbeats(200);
+  EXPECT_GT(raft->get_election_timeout(), 24ms);
+  deliver_heartbeats(2000);
+  EXPECT_EQ(wait_for_campaign(), 15ms);
+}
+
+TEST_F(RaftTest, OwnStallIsNotTheLeadersSilence) {
+  deliver_heartbeats(1000);
+  context.now += 40ms;
+  EXPECT_GE(wait_for_campaign(), kHeartbeatInterval);
+}
+
+TEST_F(RaftTest, PreVoteReportsTheLeadersExit) {
+  deliver_heartbeats(1);
+  raft->observe_unreachable(NodeId(2));
+  advance_time(6ms);
+  EXPECT_TRUE(take_messages<VoteRequest>(context).at(0).leader_exited);
+}
+
+TEST_F(RaftTest, YieldsToAnotherCandidateOnlyOnce) {
+  deliver_heartbeats(1000);
+  advance_time(14ms);
+  const VoteRequest pre_vote{.term = Term(1), .pre_vote = true};
+  deliver_message(1, pre_vote);
+  advance_time(5ms);
+  EXPECT_TRUE(take_messages<VoteRequest>(context).empty());
+  deliver_message(1, pre_vote);
+  EXPECT_EQ(wait_for_campaign(), 1ms);
+}
+
+TEST_F(RaftTest, CountsAnElectionAgainstALeaderThatWasOnlyLate) {
+  deliver_heartbeats(1000);
+  complete_write();
+  win_election();
+  acknowledge_entries(1, 1);
+  EXPECT_EQ(raft->get_needless_election_count(), 0);
+  acknowledge_entries(2, 1);
+  EXPECT_EQ(raft->get_needless_election_count(), 1);
+  EXPECT_GT(raft->get_election_timeout(), 25ms);
+}
+
+TEST_F(RaftTest, DoesNotCountAnElectionAgainstAFailedLeader) {
+  deliver_heartbeats(1000);
+  complete_write();
+  win_election();
+  advance_time(kMaxNoiseGap);
+  acknowledge_entries(2, 1);
+  EXPECT_EQ(raft->get_needless_election_count(), 0);
+}
+
+TEST_F(RaftTest, LeaderSendsHeartbeatsOnlyWhileAMajorityAnswers) {
+  win_election();
+  answer_heartbeats(10);
+  advance_time(50ms);
+  EXPECT_EQ(take_messages<AppendRequest>(context).size(), 2) << "one for each follower";
+  deliver_message(1, VoteRequest{.term = store->get_term(), .pre_vote = true});
+  EXPECT_EQ(take_messages<AppendRequest>(context).size(), 2);
+}
+
+TEST_F(RaftTest, LeaderDoesNotResendEntriesThatAreInFlight) {
+  win_election();
+  const auto reject_request = [&](LocalTime sent_at) {
+    context.outbox.clear();
+    context.now += 2ms;
+    deliver_message(1, AppendReply{.term = store->get_term(),
+                                   .resend_after = LogIndex(),
+                                   .recovery_state = RecoveryState::kAdmitted,
+                                   .request_sent_at = sent_at});
+    return take_messages<AppendRequest>(context).size();
+  };
+  const auto first_send_time = context.now;
+  EXPECT_EQ(reject_request(first_send_time), 1);
+  EXPECT_EQ(reject_request(first_send_time), 0);
 }
 
 TEST(Quorum, RecoveryRulesNeedLargerQuorums) {

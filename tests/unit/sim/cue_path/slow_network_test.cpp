@@ -61,10 +61,13 @@ class KnownBugSlowNetworkTest : public Scenario {
   std::optional<OpenLoopLoad> load_;
 };
 
-TEST_F(KnownBugSlowNetworkTest, Stream33) {
+using LightLoadTest = KnownBugSlowNetworkTest;
+
+TEST_F(LightLoadTest, Stream33) {
   start_load(3s);
   load_->add_stream(33);
-  expect_targets();
+  const auto result = load_->run_load();
+  EXPECT_EQ(list_missed_targets(result, {}), "") << format_load_result(result);
 }
 
 TEST_F(KnownBugSlowNetworkTest, Stream200) {
