@@ -140,5 +140,13 @@ TEST_F(CueStatisticsTest, OnlyAcknowledgementsOfTheIntervalEndAGap) {
   EXPECT_EQ(find_longest_gap(attempts, make_interval(100ms, 300ms)), 150ms);
 }
 
+TEST_F(CueStatisticsTest, SecondAcknowledgementOfACueDoesNotEndAGap) {
+  add_attempt("before", 100ms, 105ms, make_acknowledgement(8));
+  add_attempt("before", 100ms, 130ms, make_acknowledgement(8));
+  add_attempt("after", 120ms, 150ms, make_acknowledgement(10));
+  add_attempt("after", 120ms, 400ms, make_acknowledgement(10));
+  EXPECT_EQ(find_longest_gap(attempts, make_interval(100ms, 120ms)), 45ms);
+}
+
 }  // namespace
 }  // namespace cuelock
