@@ -38,17 +38,27 @@ worst cue of one run with only 4 faults, in ms, before and now. Every cue was ac
 | LAN | 72, 75 | 64, 73 | 217, 71 | 69, 69 |
 
 So the targets are missed there, and three faults are no better. The likely cause is that the stalls raise the timeout above the
-former 20 ms; it was not recorded. A quiet machine must show the gain, and whether the ceiling of 30 ms is too high.
+former 20 ms; it was not recorded. These runs had a ceiling of 30 ms, which is now 20 ms (below). A quiet machine must show the gain.
 
 ## Decisions
 
 **Silence counts from the first unanswered request,** not from the last reply. So a leader's own stall does not silence it. The limit
-is the majority's measured round trip, and at least 4 ms, which lets one heartbeat pass. With 2 ms more, a second one passes: 71 ms on
-the LAN and 86 on the slow network. A pre-vote counts as an answer, or two voters that had lost each other would wait 150 ms.
+is the majority's measured round trip, and at least 2 ms, which lets one heartbeat pass. The tables above used 4 ms, which is 1.3 ms slower on
+the LAN and once reached 70.2 ms. With 6 ms, a second heartbeat passes: 71 ms on the LAN and 86 on the slow network. A request leaves at the end
+of its step, so the silence starts there. At first it started with the step, and the step after a long one sent no heartbeat. A pre-vote counts as an answer, or two voters that had lost each other would wait 150 ms.
 Sending a `Handover` instead would be faster, but it skips the pre-vote, so a leader in a minority could raise the term.
 
 **The timeout follows the peak gap,** because a stall is an outlier that a mean and a deviation do not predict. The floor of 15 ms
-tolerates one lost heartbeat. The ceiling of 30 ms is about what 90 ms permits. While the timeout is raised, a LAN misses its 70 ms.
+tolerates one lost heartbeat. The ceiling is 20 ms, the only one that meets both targets on a noisy host. In each of 100 trials the leader
+stalls for 1 to 30 ms, either before its power loss or in the burst:
+
+| Ceiling | Power loss, slow network | Power loss, LAN | Stall only, slow network | Stall only, LAN | Elections by stalls only, of 200 |
+| --- | --- | --- | --- | --- | --- |
+| **20 ms** | **67.9 / 78** | **58.2 / 69** | **56.6 / 95** | **52.8 / 66** | **70** |
+| 25 ms | 72.6 / 83 | 63.3 / 75 | 58.6 / 110 | 53.7 / 69 | 54 |
+| 30 ms | 77.8 / 90 | 67.9 / 81 | 57.2 / 106 | 52.0 / 68 | 9 |
+
+A higher ceiling prevents elections, but a needless election delays a cue no more than waiting for the leader does.
 
 **Candidates yield.** Measured timeouts differ between voters, which undoes the ranks. With stalls of up to 6 ms on the first in rank,
 200 faults caused 202 elections and 94 ms without yielding, and 200 and 75 ms with it. Without such stalls it gains nothing.
@@ -65,7 +75,8 @@ result. Two messages in all would need a sink that delays its answer until the r
 
 It has a cost. With 30% loss on all the leader's links, the worst cue of a trial rose from 80 to 87 ms on the slow network
 (maximum 153 and 181, 300 trials). The old timers repeated messages in flight, which acted as redundancy. No single timer explains
-it: restoring the rewind, the gateway's timer, the sink's timer or the query for a result gave 84 to 86 ms. On the LAN the mean is unchanged.
+it: restoring the rewind, the gateway's timer, the sink's timer or the query for a result gave 84 to 86 ms. Nor does the leader's silence without a
+majority: 85.2 ms without it and 85.4 with it, in 200 other trials. On the LAN the mean is unchanged.
 
 **Two voters per console** needed no protocol change. Each voter's copies name their predecessors, and the leader passes a duplicate
 only once the log has it. So the order holds if both voters get every request. A console that changes its pair, or one of whose voters

@@ -10,8 +10,7 @@ namespace {
 /// Tolerates the loss of a heartbeat that no earlier gap has predicted.
 constexpr Duration kMinElectionTimeout = 3 * kHeartbeatInterval;
 /// A longer timeout delays cues by more than a needless election does.
-constexpr Duration kMaxElectionTimeout = 30ms;
-constexpr Duration kInitialPeakGap = 10ms;
+constexpr Duration kMaxElectionTimeout = 20ms;
 /// The gap that gives kMaxElectionTimeout.
 constexpr Duration kMaxPeakGap = (kMaxElectionTimeout - kHeartbeatInterval) * 2 / 3;
 /// The peak gap falls by 1 ms per second.
@@ -28,7 +27,7 @@ ElectionTimer::ElectionTimer(const NodeContext& context)
       last_leader_(context.rig.voter_count - 1),
       contact_time_(context.now),
       poll_time_(context.now),
-      peak_gap_(kInitialPeakGap),
+      peak_gap_(kMaxPeakGap),
       peak_time_(context.now) {}
 
 void ElectionTimer::observe_leader(NodeId leader) {

@@ -12,7 +12,9 @@ constexpr Duration kQuorumTimeout = 150ms;
 /// A link may pass heartbeats but no large datagram. Loss delays a large entry for less than this.
 constexpr Duration kMaxStallDuration = 2s;
 /// Less than kHeartbeatInterval, so that only one heartbeat follows the last answered one.
-constexpr Duration kMinSilenceTimeout = 4ms;
+constexpr Duration kMinSilenceTimeout = 2ms;
+/// The leader polls this soon after a request, so that a later poll reveals a long step.
+constexpr Duration kSendTolerance = 1ms;
 constexpr std::int64_t kMaxInFlightEntryCount = 2048;
 /// A follower empties its socket faster than the leader fills it.
 constexpr int kMaxBatchesPerPoll = 4;
@@ -90,6 +92,11 @@ void Leader::receive_reply(const Origin& origin, const AppendReply& reply) {
 
 void Leader::poll() {
   auto& own = progress_[context_.id.value];
+  // Requests leave at the end of their step. `own.reply_time` is the start of the previous one.
+  for (auto& link : links_) {
+    if (link.unanswered_since == own.reply_time)
+      link.unanswered_since = std::max(link.unanswered_since, context_.now - kSendTolerance);
+  }
   own = {context_.incarnation,
          store_.get_recovery_state(),
          store_.get_log().get_last_index(),
@@ -144,6 +151,7 @@ void Leader::send_requests(LogIndex commit_index, const LeaderNotice& notice, Du
       auto& unanswered_since = links_[voter.value].unanswered_since;
       unanswered_since = std::min(unanswered_since, context_.now);
     }
+    context_.wake_at(context_.now + kSendTolerance);
     for (auto& slice : slices) {
       for (const auto voter : voters) pipelines_[voter.value].sent_index = slice.get_last_index();
       context_.multicast_message(

@@ -82,7 +82,7 @@ struct RaftTest : testing::Test {
     context.outbox.clear();
   }
   void win_election() {
-    wait_for_campaign();
+    ASSERT_LT(wait_for_campaign(), 1s);
     for (const bool pre_vote : {true, false}) {
       deliver_message(1, VoteReply{store->get_term(), context.incarnation, pre_vote, true,
                                    RecoveryState::kAdmitted});
@@ -178,10 +178,12 @@ TEST_F(RaftTest, LeaderWithoutRepliesStepsDown) {
 TEST_F(RaftTest, ElectionTimeoutFollowsTheHeartbeatGaps) {
   deliver_heartbeats(1000);
   EXPECT_EQ(raft->get_election_timeout(), 15ms);
+  deliver_heartbeats(1, 8ms);
+  EXPECT_EQ(raft->get_election_timeout(), 17ms);
   deliver_heartbeats(1, 14ms);
-  EXPECT_EQ(raft->get_election_timeout(), 26ms);
+  EXPECT_EQ(raft->get_election_timeout(), 20ms);
   deliver_heartbeats(200);
-  EXPECT_GT(raft->get_election_timeout(), 24ms);
+  EXPECT_GT(raft->get_election_timeout(), 18ms);
   deliver_heartbeats(2000);
   EXPECT_EQ(wait_for_campaign(), 15ms);
 }
@@ -218,7 +220,7 @@ TEST_F(RaftTest, CountsAnElectionAgainstALeaderThatWasOnlyLate) {
   EXPECT_EQ(raft->get_needless_election_count(), 0);
   acknowledge_entries(2, 1);
   EXPECT_EQ(raft->get_needless_election_count(), 1);
-  EXPECT_GT(raft->get_election_timeout(), 25ms);
+  EXPECT_EQ(raft->get_election_timeout(), 20ms);
 }
 
 TEST_F(RaftTest, DoesNotCountAnElectionAgainstAFailedLeader) {
@@ -237,6 +239,18 @@ TEST_F(RaftTest, LeaderSendsHeartbeatsOnlyWhileAMajorityAnswers) {
   EXPECT_EQ(take_messages<AppendRequest>(context).size(), 2) << "one for each follower";
   deliver_message(1, VoteRequest{.term = store->get_term(), .pre_vote = true});
   EXPECT_EQ(take_messages<AppendRequest>(context).size(), 2);
+}
+
+TEST_F(RaftTest, LeadersOwnLongStepIsNotTheMajoritysSilence) {
+  win_election();
+  answer_heartbeats(10);
+  store->append_operation(TermStart{});
+  run_step();
+  // The requests of a step leave at its end, so the next step cannot have their replies.
+  context.outbox.clear();
+  context.now += 10ms;
+  run_step();
+  EXPECT_EQ(take_messages<AppendRequest>(context).size(), 2) << "one for each follower";
 }
 
 TEST_F(RaftTest, LeaderDoesNotResendEntriesThatAreInFlight) {

@@ -130,7 +130,7 @@ TEST_F(LeaderFailureTest, StallsOfAllVotersCauseNoElection) {
 
 TEST_F(LeaderFailureTest, RepeatedShortStallsCauseAtMostOneElection) {
   start_rig(kLocalNetwork);
-  run_trials([&](NodeId leader) { cluster_->get_host(leader).pause_process(18ms); });
+  run_trials([&](NodeId leader) { cluster_->get_host(leader).pause_process(14ms); });
   EXPECT_LE(count_elections(), 1);
 }
 
@@ -147,6 +147,16 @@ class SilentLeaderTest : public LeaderFailureTest, public testing::WithParamInte
 
 TEST_P(SilentLeaderTest, LosesPower) {
   expect_timely_failover([&](NodeId leader) { cut_power({leader}); });
+}
+
+TEST_P(SilentLeaderTest, LosesPowerAfterStallsHaveRaisedTheTimeout) {
+  const auto screen_delay = run_trials([&](NodeId leader) {
+    cut_power({leader});
+    cluster_->get_scheduler().schedule_task(
+        350ms, [this] { cluster_->get_host(get_leader()).pause_process(13ms); });
+  });
+  EXPECT_LE(screen_delay, GetParam() ? 90ms : 70ms);
+  EXPECT_LE(count_elections(), kPhaseCount + 1) << "only the first stall may cause an election";
 }
 
 TEST_P(SilentLeaderTest, Stalls) {
