@@ -133,17 +133,28 @@ def write_stalls(directory, intervals):
     write_json_lines(directory / "stalls.jsonl", stalls)
 
 
+def has_muted_records(missed_cues, ticks):
+    """Whether one of `missed_cues` has a muted record on each surface, which is still verified."""
+    records = {
+        (row.tick, row.surface) for tick in ticks for row in tick.presented_rows if row.muted
+    }
+    return any(
+        all((cue["frame"], surface) in records for surface in cue["surfaces"])
+        for cue in missed_cues
+        if cue["cause"] == "muted_after_restart"
+    )
+
+
 def assert_verifier_agrees(cluster, record, report):
     """Requires `cuelock verify` to pass, and to count what the checker counted."""
     verification = json.loads(run_cuelock("verify", cluster.directory, "--json").stdout)
-    causes = [cue["cause"] for cue in verification["misses"]["missed_cues"] if cue["acknowledged"]]
+    missed_cues = [cue for cue in verification["misses"]["missed_cues"] if cue["acknowledged"]]
     for promise in ["P1", "P2", "P3", "P4", "P6"] + (["P5"] if record.cut_offs else []):
         result = verification["promises"][promise]
-        expected_status = "missed" if promise == "P1" and causes else "held"
+        expected_status = "missed" if promise == "P1" and missed_cues else "held"
         assert result["status"] == expected_status, f"verify reports {promise} as {result}"
-    # The records of muted ticks are verified like any others.
-    assert verification["cues"]["observed_count"] > 0 or "muted_after_restart" in causes
     ticks = report.ticks
+    assert verification["cues"]["observed_count"] > 0 or has_muted_records(missed_cues, ticks)
     expected_counts = {
         "tick_count": len(ticks),
         "missing_tick_count": ticks[-1].number - ticks[0].number + 1 - len(ticks),

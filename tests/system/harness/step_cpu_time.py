@@ -12,8 +12,8 @@ MAX_STEP_CPU_US = 33_333
 # running thread. A thread that really computes is preempted by a heartbeat every millisecond.
 MAX_CPU_US_PER_PREEMPTION = 2_000
 SLOW_STEP_PATTERN = re.compile(r"event=slow_step cpu_us=(\d+) preemptions=(\d+)")
-# The sink and the players replay the history between their start and these events. No tick depends
-# on those steps, or on the ones in which a player then prepares its first frames.
+# The sink and the players replay the history between their start and these events, and a player
+# then prepares its first frames. The checks of late and blank ticks still apply within the margin.
 RECOVERY_END_PATTERN = re.compile(r"event=(presentation_started|player_caught_up)")
 RECOVERY_MARGIN = timedelta(milliseconds=250)
 

@@ -22,8 +22,12 @@ class CaptureClockTest : public testing::Test {
 
   /// The writer resumes at `time`, and writes 5 ms of audio per `interval` until it has caught up.
   void expect_no_late_origin(Duration time, Duration interval) {
-    for (; position_ + 5ms < time; time += interval)
-      ASSERT_LE(read_audio(5ms, time).value_or(kOrigin) - kOrigin, 25ms) << interval / 1us;
+    for (; position_ + 5ms < time; time += interval) {
+      const auto origin = read_audio(5ms, time);
+      if (!origin) continue;
+      ASSERT_LE(time - position_, 25ms) << interval / 1us;
+      ASSERT_EQ(*origin, kOrigin + (time - position_)) << interval / 1us;
+    }
     EXPECT_EQ(read_steadily(), kOrigin);
   }
 

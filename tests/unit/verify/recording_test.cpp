@@ -429,6 +429,18 @@ TEST_F(InterruptedPerformance, PassesIfOnlyTheNextStartFollows) {
   EXPECT_TRUE(passes_strictly());
 }
 
+TEST_F(InterruptedPerformance, PassesIfTheRigRestartsBeforeTheNextStart) {
+  show.ticks.at(133).muted = true;
+  show.append_transport("next", {.verb = TransportVerb::kStartPerformance}, 138);
+  EXPECT_TRUE(passes_strictly());
+}
+
+TEST_F(OvernightShutdown, PassesIfALineCheckPrecedesTheNextStart) {
+  shut_down_rig(4h);
+  show.append_transport("next", {.verb = TransportVerb::kStartPerformance}, 138);
+  EXPECT_TRUE(passes_strictly());
+}
+
 TEST_F(InterruptedPerformance, FailsIfItContinuesAfterARestartOfTheRigAndTheNextStarts) {
   show.ticks.at(133).muted = true;
   show.append_released_cue("later", 200, 135);
