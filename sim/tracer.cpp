@@ -144,11 +144,6 @@ std::string format_message(const TimecodeReport& report) {
                      format_timecode(timecode), rolling);
 }
 
-std::string format_message(const RelayedRelease& relayed) {
-  return fmt::format("RelayedRelease release={} players={}", format_position(relayed.release),
-                     relayed.players.size());
-}
-
 std::string format_message(const FeedUpdate& update) {
   return fmt::format("FeedUpdate previous={} entries={} projected_bytes={} target={} release={}",
                      format_position(update.slice.previous), update.slice.entries.size(),
@@ -162,14 +157,13 @@ std::string format_message(const FetchRequest& request) {
   return text;
 }
 
-std::string format_message(const FrameRecord& record) {
-  return fmt::format("FrameRecord frame={} epoch={} cue_sequence={}", record.show_frame.value,
-                     record.epoch.value, record.cue_sequence);
-}
-
 std::string format_message(const PlayerReport& report) {
-  return fmt::format("PlayerReport held={} release={} rendered={}", format_position(report.held),
+  auto text = fmt::format("PlayerReport held={} release={} rendered={}", format_position(report.held),
                      format_position(report.release), report.rendered_frame.value);
+  if (const auto& record = report.record) {
+    text += fmt::format(" record={} epoch={} cue_sequence={}", record->show_frame.value, record->epoch.value, record->cue_sequence);
+  }
+  return text;
 }
 
 std::string format_message(const FenceUpdate& fence_update) {

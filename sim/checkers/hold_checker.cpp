@@ -1,8 +1,34 @@
 #include "sim/checkers/hold_checker.h"
 
+#include <ranges>
+
 #include "wire/operation_codec.h"
 
 namespace cuelock::sim {
+namespace {
+
+bool starts_media(const std::vector<Action>& actions, SurfaceId surface) {
+  return std::ranges::any_of(actions, [&](const Action& action) {
+    return action.surfaces.contains(surface) &&
+           (action.type == ActionType::kPlay || action.type == ActionType::kSeek);
+  });
+}
+
+bool needs_media(const StampedRequest& stamped, SurfaceId surface) {
+  if (const auto* cue = std::get_if<Cue>(&stamped.request.command))
+    return starts_media(cue->actions, surface);
+  if (!stamped.resolution) return true;
+  return std::ranges::any_of(stamped.resolution->operations, [&](const auto& operation) {
+    return std::ranges::any_of(
+               operation.layers,
+               [&](const auto& layer) { return layer.surfaces.contains(surface); }) ||
+           std::ranges::any_of(operation.steps, [&](const Step& step) {
+             return starts_media(step.actions, surface);
+           });
+  });
+}
+
+}  // namespace
 
 HoldChecker::HoldChecker(Cluster& cluster)
     : cluster_(cluster), rig_(cluster.get_rig()), held_indexes_(rig_.surfaces.size()) {
@@ -22,14 +48,40 @@ void HoldChecker::observe_message(NodeId sender, NodeId /*destination*/, const M
   }
 }
 
+void HoldChecker::observe_tick(const ClosedTick& tick) {
+  if (presentations_.empty() || presentations_.back().first != tick.release_index)
+    presentations_.emplace_back();
+  presentations_.back() = {tick.release_index, {}};
+  auto& presented = presentations_.back().second;
+  for (const auto& classified : tick.records) {
+    if (classified.verdict == Verdict::kPresented)
+      presented.insert(rig_.get_surface(classified.player));
+  }
+}
+
+bool HoldChecker::was_presented(SurfaceId surface, LogIndex index) const {
+  // A sink that has lost its release makes it again.
+  bool is_released = true;
+  for (const auto& [release_index, presented] : presentations_ | std::views::reverse) {
+    if (std::exchange(is_released, release_index >= index) && release_index < index &&
+        presented.contains(surface))
+      return true;
+  }
+  return false;
+}
+
 void HoldChecker::observe_reply(const Attempt& attempt) {
   const auto& reply = *attempt.reply;
   if (reply.status == ReplyStatus::kRefused || reply.log_index == LogIndex()) return;
-  auto required_surfaces = find_addressed_surfaces(attempt);
+  const auto stamped = read_request(attempt);
+  auto required_surfaces = stamped.get_addressed_surfaces();
   for (const auto surface : reply.skipped_surfaces) required_surfaces.erase(surface);
   const auto release = releases_.lower_bound(reply.log_index);
   for (const auto surface : required_surfaces.to_vector()) {
     if (release != releases_.end() && release->second[surface.value] >= reply.log_index) continue;
+    if (release != releases_.end() && std::ranges::max(release->second) >= reply.log_index &&
+        !needs_media(stamped, surface) && was_presented(surface, reply.log_index))
+      continue;
     // A kept entry is released without a hold. Its surface holds it by its frame, or is named.
     const auto& frames = hold_frames_[surface.value];
     const auto hold = frames.lower_bound(reply.log_index);
@@ -62,11 +114,10 @@ bool HoldChecker::is_kept(LogIndex index) const {
   return false;
 }
 
-SurfaceSet HoldChecker::find_addressed_surfaces(const Attempt& attempt) const {
-  if (!std::holds_alternative<TransportCommand>(attempt.request.command))
-    return get_addressed_surfaces(attempt.request);
-  const auto operation = decode_entry(get_latest_log().get_entry(attempt.reply->log_index));
-  return std::get<StampedRequest>(operation).get_addressed_surfaces();
+StampedRequest HoldChecker::read_request(const Attempt& attempt) const {
+  if (!std::holds_alternative<TransportCommand>(attempt.request.command)) return {attempt.request};
+  return std::get<StampedRequest>(
+      decode_entry(get_latest_log().get_entry(attempt.reply->log_index)));
 }
 
 }  // namespace cuelock::sim

@@ -7,14 +7,16 @@
 
 namespace cuelock::sim {
 
-/// A surface may miss a released cue only if it loses its players after the hold. The verifier
-/// sees no holds, so it accepts every miss that the reply reports.
+/// A surface may miss a released cue only if it loses its players after the hold or, if the cue
+/// needs no new media, after the last tick before the release. The verifier sees no holds, so it
+/// accepts every miss that the reply reports.
 class HoldChecker final : public Observer {
  public:
   explicit HoldChecker(Cluster& cluster);
 
   void observe_message(NodeId sender, NodeId destination, const Message& message,
                        std::optional<GlobalTime> arrival) override;
+  void observe_tick(const ClosedTick& tick) override;
   void observe_reply(const Attempt& attempt) override;
 
  private:
@@ -25,7 +27,9 @@ class HoldChecker final : public Observer {
   /// Whether the entry at `index` kept its frame because a lost sink may have released it.
   [[nodiscard]] bool is_kept(LogIndex index) const;
   /// Those of a transport command are in its log entry.
-  [[nodiscard]] SurfaceSet find_addressed_surfaces(const Attempt& attempt) const;
+  [[nodiscard]] StampedRequest read_request(const Attempt& attempt) const;
+  /// Whether `surface` was presented on the last tick before the release of `index`.
+  [[nodiscard]] bool was_presented(SurfaceId surface, LogIndex index) const;
 
   const Cluster& cluster_;
   const Rig& rig_;
@@ -34,6 +38,8 @@ class HoldChecker final : public Observer {
   std::vector<std::map<LogIndex, ShowFrame>> hold_frames_{rig_.surfaces.size()};
   /// By release index: `held_indexes_` when the sink first announced that release.
   std::map<LogIndex, HeldIndexes> releases_;
+  /// For each release in turn, the surfaces presented on its last tick.
+  std::vector<std::pair<LogIndex, SurfaceSet>> presentations_;
 };
 
 }  // namespace cuelock::sim

@@ -45,6 +45,7 @@ struct DeliveredMessage {
   NodeId sender;
   Incarnation sender_incarnation;
   std::shared_ptr<const Message> message;
+  Delivery delivery = Delivery::kUrgent;
 };
 
 /// A frame of timecode, at its true start.

@@ -14,10 +14,15 @@ constexpr int kUnansweredProbeLimit = 3;
 /// has started its clock. The maximum ends it on a network whose round trip is always too long.
 constexpr int kMinSettlingSampleCount = 8;
 constexpr int kMaxSettlingSampleCount = 50;
+/// On a supported network the error may never reach the target, and the probes load the sink.
+constexpr Duration kSlowNetworkClockError = 2500us;
+constexpr int kSlowNetworkSampleCount = 16;
 /// A leader without a clock would refuse every cue. With a larger error, the round trip is too long
 /// for a leader to keep its quorum.
 constexpr Duration kMaxVoterClockError = 80ms;
 constexpr Duration kAccurateSampleTimeout = 1s;
+/// Timers that follow a longer round trip would delay repairs after the fault has ended.
+constexpr Duration kMaxRoundTrip = 8ms;
 
 Marker encode_marker(const ClockBound& bound) {
   return {static_cast<std::uint64_t>(bound.sink_generation),
@@ -71,10 +76,11 @@ void ClockFollower::count_settling_sample(LocalTime probe_sent_at) {
   // Overlapping round trips have waited in the same queue, so they count as one.
   if (!settling_sample_count_ || probe_sent_at < last_counted_time_) return;
   last_counted_time_ = context_.now;
-  const bool is_accurate = get_error() <= kTargetClockError;
-  if (++*settling_sample_count_ >=
-      (is_accurate ? kMinSettlingSampleCount : kMaxSettlingSampleCount))
-    settling_sample_count_.reset();
+  const auto error = get_error();
+  auto required_count =
+      error <= kSlowNetworkClockError ? kSlowNetworkSampleCount : kMaxSettlingSampleCount;
+  if (error <= kTargetClockError) required_count = kMinSettlingSampleCount;
+  if (++*settling_sample_count_ >= required_count) settling_sample_count_.reset();
 }
 
 bool ClockFollower::accept_slow_sample(const ClockSample& sample) {
@@ -95,6 +101,9 @@ void ClockFollower::receive_reply(const Origin& origin, const ClockReply& reply)
     return;
 
   const auto sample = make_clock_sample(reply, origin.arrival);
+  std::ranges::rotate(round_trips_, round_trips_.begin() + 1);
+  round_trips_.back() = std::min(2 * (sample.error - reply.error), kMaxRoundTrip);
+  context_.round_trip = std::ranges::min(round_trips_);
   const bool same_era = estimate_ && reply.bound.era == bound_.era;
   const bool is_consistent = same_era && estimate_->is_consistent(sample);
   const bool can_lock = sample.error <= context_.rig.frame_rate.get_period() / 2;

@@ -60,6 +60,8 @@ class ClockFollower {
   LocalTime last_probe_time_ = kDistantPast;
   LocalTime last_sink_reply_time_;
   std::size_t fallback_count_ = 0;
+  /// The last few. Their minimum follows a slower network, but not a stall.
+  std::array<Duration, 4> round_trips_{};
 };
 
 }  // namespace cuelock

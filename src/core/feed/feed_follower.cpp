@@ -14,7 +14,7 @@ constexpr Duration kPlayerSourceDelay = 50ms;
 std::vector<NodeId> list_fallback_sources(const Rig& rig, NodeId id) {
   auto sources = rig.list_nodes(Role::kVoter);
   if (rig.get_role(id) == Role::kPlayer) {
-    sources.push_back(rig.get_sink());
+    std::ranges::copy(rig.list_sinks(rig.get_surface(id)), std::back_inserter(sources));
     sources.push_back(rig.get_partner(id));
   } else {
     std::ranges::copy(rig.list_nodes(Role::kPlayer), std::back_inserter(sources));

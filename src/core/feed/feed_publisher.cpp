@@ -8,6 +8,11 @@ constexpr Duration kBatchInterval = 100us;
 /// With this many, the followers feed every player, and the leader stays free for its next batch.
 constexpr std::size_t kMinVotersWithoutLeader = 4;
 constexpr std::int64_t kMaxUntimedBacklog = 256;
+/// A voter's budget for pushes. Past it, each push has more entries.
+constexpr std::int64_t kMaxPushCountPerTick = 400;
+/// The sink skips a hold only while the unheld entries fit one datagram, and a tick has a few
+/// pushes.
+constexpr std::size_t kMaxUnheldPushBytes = kDatagramPayloadBudget / 4;
 
 }  // namespace
 
@@ -22,13 +27,13 @@ LogIndex send_entries(NodeContext& context, NodeId destination, const Log& log, 
   return last_index;
 }
 
-void send_projection(NodeContext& context, NodeId destination, const LogProjector& projector,
-                     LogPosition target, LogPosition release, Delivery delivery) {
-  const auto player = context.rig.is_sink(destination) ? context.id : destination;
-  const SharedBytes projection(projector.project_entries(context.rig.get_surface(player)));
-  context.send_message(destination,
-                       FeedUpdate{{projector.get_previous()}, target, release, false, projection},
-                       delivery);
+FeedUpdate make_projected_update(const LogProjector& projector, SurfaceId surface,
+                                 LogPosition target, LogPosition release) {
+  return {{projector.get_previous()},
+          target,
+          release,
+          false,
+          SharedBytes(projector.project_entries(surface))};
 }
 
 FeedPublisher::FeedPublisher(NodeContext& context, const Log& log,
@@ -37,7 +42,9 @@ FeedPublisher::FeedPublisher(NodeContext& context, const Log& log,
       log_(log),
       surfaces_(surfaces),
       sink_position_(log.get_last_position()),
-      player_position_(sink_position_) {}
+      player_position_(sink_position_),
+      push_limiter_(context.rig.frame_rate.get_period() / kMaxPushCountPerTick,
+                    kMaxPushCountPerTick + std::ssize(context.rig.surfaces) * 2) {}
 
 void FeedPublisher::publish_entries(VoterSet healthy_voters, std::optional<NodeId> leader,
                                     LogIndex commit_index, LogPosition release) {
@@ -49,7 +56,7 @@ void FeedPublisher::publish_entries(VoterSet healthy_voters, std::optional<NodeI
     const auto after = std::exchange(sink_position_, *target).index;
     if (leader == context_.id)
       sink_position_ = log_.get_position(
-          send_entries(context_, context_.rig.get_sink(), log_, after, *target, release, true));
+          send_entries(context_, context_.rig.get_arbiter(), log_, after, *target, release, true));
     if (sink_position_ != target) context_.wake_at(context_.now + kBatchInterval);
   }
 
@@ -57,17 +64,46 @@ void FeedPublisher::publish_entries(VoterSet healthy_voters, std::optional<NodeI
     healthy_voters.reset(leader->value);
   const auto target = find_target(player_position_, false);
   if (!target) return;
-  const auto after = std::exchange(player_position_, *target).index;
-  if (!healthy_voters[context_.id.value]) return;
-  const LogProjector projector(context_.rig, log_, after, target->index);
+  if (!healthy_voters[context_.id.value]) {
+    player_position_ = *target;
+    return;
+  }
+  auto players = list_players(healthy_voters);
+  if (!context_.check_deadline(push_limiter_.get_ready_time(std::ssize(players)))) return;
+  push_limiter_.take_tokens(context_.now, std::ssize(players));
+  const LogProjector projector(context_.rig, log_, player_position_.index, target->index);
   // The rest follows by itself. Announcing it would make every player fetch it.
   player_position_ = projector.get_last();
-  for (const auto delivery : {Delivery::kUrgent, Delivery::kDeferred}) {
-    for (const auto player : list_players(healthy_voters, delivery == Delivery::kUrgent)) {
-      send_projection(context_, player, projector, player_position_, release, delivery);
-    }
-  }
+  push_entries(projector, std::move(players), release);
   if (player_position_ != target) context_.wake_at(context_.now + kBatchInterval);
+}
+
+void FeedPublisher::push_entries(const LogProjector& projector, std::vector<NodeId> players,
+                                 LogPosition release) {
+  if (players.empty()) return;
+  const auto& rig = context_.rig;
+  const auto is_responder = [&](NodeId player) {
+    return surfaces_[rig.get_surface(player).value].is_responder(player);
+  };
+  // Every release needs the hold of some player. They take turns, because each has a budget.
+  std::ranges::rotate(players,
+                      players.begin() + (projector.get_last().index.value % std::ssize(players)));
+  const auto responder = std::ranges::find_if(players, is_responder);
+  const auto needs_hold = [&, holder = responder != players.end() ? std::optional(*responder)
+                                                                  : std::nullopt](NodeId player) {
+    return player == holder || projector.get_max_size() > kMaxUnheldPushBytes ||
+           projector.get_hold_surfaces().contains(rig.get_surface(player));
+  };
+  const auto deferred = std::ranges::stable_partition(players, needs_hold);
+  std::stable_partition(players.begin(), deferred.begin(), is_responder);
+  for (const auto player : players) {
+    auto update =
+        make_projected_update(projector, rig.get_surface(player), projector.get_last(), release);
+    const bool is_urgent = needs_hold(player);
+    if (!is_urgent) update.report_request = ReportRequest::kNone;
+    context_.send_message(player, std::move(update),
+                          is_urgent ? Delivery::kUrgent : Delivery::kDeferred);
+  }
 }
 
 std::optional<LogPosition> FeedPublisher::find_target(LogPosition published,
@@ -82,7 +118,7 @@ std::optional<LogPosition> FeedPublisher::find_target(LogPosition published,
   return std::nullopt;
 }
 
-std::vector<NodeId> FeedPublisher::list_players(VoterSet healthy_voters, bool responders) const {
+std::vector<NodeId> FeedPublisher::list_players(VoterSet healthy_voters) const {
   const auto voter_count = healthy_voters.count();
   const auto rank = voter_count - (healthy_voters >> context_.id.value).count();
   std::vector<NodeId> players;
@@ -90,8 +126,7 @@ std::vector<NodeId> FeedPublisher::list_players(VoterSet healthy_voters, bool re
   for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
     for (auto surface = (rank + slot) % voter_count; surface < surfaces_.size();
          surface += voter_count) {
-      const auto player = context_.rig.get_player(SurfaceId(surface), slot);
-      if (surfaces_[surface].is_responder(player) == responders) players.push_back(player);
+      players.push_back(context_.rig.get_player(SurfaceId(surface), slot));
     }
   }
   return players;

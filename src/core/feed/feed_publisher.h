@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/token_bucket.h"
 #include "model/node.h"
 #include "wire/projection.h"
 
@@ -9,10 +10,9 @@ namespace cuelock {
 /// `sends_rest`, the receiver does not fetch the others.
 LogIndex send_entries(NodeContext& context, NodeId destination, const Log& log, LogIndex after,
                       LogPosition target, LogPosition release, bool sends_rest = false);
-/// Sends one message to a player, or from a player to the sink.
-void send_projection(NodeContext& context, NodeId destination, const LogProjector& projector,
-                     LogPosition target, LogPosition release,
-                     Delivery delivery = Delivery::kUrgent);
+/// An update for a player, or from a player to the sink.
+[[nodiscard]] FeedUpdate make_projected_update(const LogProjector& projector, SurfaceId surface,
+                                               LogPosition target, LogPosition release);
 
 /// Pushes a voter's new entries to its share of the players, once and without acknowledgements.
 class FeedPublisher {
@@ -28,7 +28,10 @@ class FeedPublisher {
   /// The position up to which to publish now, if any.
   [[nodiscard]] std::optional<LogPosition> find_target(LogPosition published,
                                                        bool sends_payloads) const;
-  [[nodiscard]] std::vector<NodeId> list_players(VoterSet healthy_voters, bool responders) const;
+  [[nodiscard]] std::vector<NodeId> list_players(VoterSet healthy_voters) const;
+  /// Wakes only the players whose hold the release needs. The others read it at their next tick.
+  void push_entries(const LogProjector& projector, std::vector<NodeId> players,
+                    LogPosition release);
 
   NodeContext& context_;
   const Log& log_;
@@ -36,6 +39,7 @@ class FeedPublisher {
   /// How far the entries have been published.
   LogPosition sink_position_;
   LogPosition player_position_;
+  TokenBucket push_limiter_;
 };
 
 }  // namespace cuelock

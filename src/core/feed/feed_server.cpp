@@ -1,7 +1,6 @@
 #include "feed/feed_server.h"
 
 #include "feed/feed_publisher.h"
-#include "model/fan_out_time.h"
 
 namespace cuelock {
 namespace {
@@ -86,7 +85,10 @@ void FeedServer::serve_fetch(NodeId requester, const FetchRequest& request, LogP
   if (context_.rig.get_role(context_.id) == Role::kPlayer ||
       context_.rig.get_role(requester) == Role::kPlayer) {
     const auto& projector = get_projector(after, last);
-    send_projection(context_, requester, projector, target, release);
+    const auto player = context_.rig.is_sink(requester) ? context_.id : requester;
+    context_.send_message(
+        requester,
+        make_projected_update(projector, context_.rig.get_surface(player), target, release));
     reserved_until += kEntryInterval * (projector.get_last().index - after);
   } else {
     send_entries(context_, requester, log_, after, target, release);
@@ -113,8 +115,7 @@ const LogProjector& FeedServer::get_projector(LogIndex after, LogIndex last) {
 bool FeedServer::is_last_source(NodeId requester, LogIndex after) {
   const std::pair request(requester, after);
   const auto interval = context_.now - std::exchange(last_unserved_time_, context_.now);
-  if (std::exchange(unserved_request_, request) != request ||
-      interval > scale_to_rig(kMaxFetchInterval, context_.rig))
+  if (std::exchange(unserved_request_, request) != request || interval > kMaxFetchInterval)
     first_unserved_time_ = context_.now;
   return context_.now - first_unserved_time_ >= kLastSourceDelay;
 }

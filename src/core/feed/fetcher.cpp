@@ -2,12 +2,10 @@
 
 #include <algorithm>
 
-#include "model/fan_out_time.h"
-
 namespace cuelock {
 namespace {
 
-constexpr Duration kFetchTimeout = 3ms;
+constexpr Duration kMinFetchTimeout = 3ms;
 constexpr int kFastAttemptCount = 16;
 constexpr int kFallbackPeriod = 3;
 constexpr Duration kSlowFetchTimeout = 25ms;
@@ -72,7 +70,8 @@ void Fetcher::poll(LogPosition release, bool forced) {
                   [&](NodeId node) { return context_.rig.get_role(node) == Role::kPlayer; });
   }
   const bool retry_fast = attempt_count_ < kFastAttemptCount || !announcers_.empty();
-  const auto timeout = scale_to_rig(retry_fast ? kFetchTimeout : kSlowFetchTimeout, context_.rig);
+  const auto timeout =
+      std::max(2 * context_.round_trip, retry_fast ? kMinFetchTimeout : kSlowFetchTimeout);
   if (!context_.check_deadline(wait_start_ + timeout)) return;
   wait_start_ = context_.now;
   context_.wake_at(context_.now + timeout);

@@ -209,6 +209,16 @@ struct ReleaseRequest {
   bool operator==(const ReleaseRequest&) const = default;
 };
 
+/// What the sink has measured of its link to the players.
+struct SinkLoad {
+  /// The sink's cutoff is this much earlier than Rig::get_cutoff.
+  Duration cutoff_advance{};
+  /// Cues should get one more frame of lead, so that records carry their holds.
+  bool is_congested = false;
+
+  bool operator==(const SinkLoad&) const = default;
+};
+
 struct ReleaseReport {
   /// The sink ignores every round below this one.
   Round round;
@@ -227,6 +237,7 @@ struct ReleaseReport {
   LogPosition presented_release;
   /// In the first report after a request: the `sequence` of the latest request of `round`.
   std::int64_t request_sequence = 0;
+  SinkLoad load;
 
   bool operator==(const ReleaseReport&) const = default;
 };
@@ -309,6 +320,13 @@ struct RegisterUpdate {
 
 // Feed: any node to any node.
 
+/// What a player sends to the sink in answer to an update. Each record carries a report anyway.
+enum class ReportRequest : std::uint8_t {
+  kHold,  ///< A report once it holds the entries, at the latest at their hold deadline.
+  kNone,
+  kImmediate,
+};
+
 /// Entries, or with an empty slice an announcement of `target` and `release`.
 struct FeedUpdate {
   LogSlice slice;
@@ -319,12 +337,11 @@ struct FeedUpdate {
   bool continued = false;
   /// Replaces `slice.entries` in updates to and from players; see wire/projection.h.
   SharedBytes projection;
-};
-
-/// Asks a voter to announce `release` to `players`, so that several nodes share the wake-ups.
-struct RelayedRelease {
-  LogPosition release;
-  std::vector<NodeId> players;
+  ReportRequest report_request = ReportRequest::kHold;
+  /// Set by the sink, for an UpdateEcho.
+  std::optional<ShowTime> sent_at;
+  /// The sink has no time for reports before their hold deadline.
+  bool defers_holds = false;
 };
 
 struct FetchRequest {
@@ -337,12 +354,24 @@ struct FetchRequest {
 
 // Playback: player and sink.
 
+/// The times of the sink's last update to a player, and of the player's next report.
+struct UpdateEcho {
+  ShowTime sent_at;
+  ShowTime received_at;
+  ShowTime answered_at;
+};
+
 struct PlayerReport {
   /// The player has the entries up to here, and the first media frame of the imminent cues.
   LogPosition held;
   LogPosition release;
   /// Every frame after this one will be rendered with `release`.
   ShowFrame rendered_frame;
+  /// Rendered with `release`.
+  std::optional<FrameRecord> record;
+  std::optional<UpdateEcho> echo;
+  /// NodeContext::round_trip.
+  Duration round_trip{};
 };
 
 /// The sink's answer to a record with an invalid epoch.
@@ -387,10 +416,10 @@ struct ClockReply {
 
 using Message =
     std::variant<VoteRequest, VoteReply, AppendRequest, AppendReply, Handover, ForwardedRequests,
-                 ReleaseRequest, ReleaseReport, SinkStatus, FeedUpdate, FetchRequest, FrameRecord,
-                 PlayerReport, FenceUpdate, RecordRequest, ClockProbe, ClockReply, Snapshot,
-                 MediaReport, TimecodeReport, OutputReport, SinkCommand, SinkCommandReply,
-                 RelayedRelease, RegisterUpdate, RetryQuery, RetryReport, LevelCopy, LevelCopyReply,
-                 ReadmissionQuery, ReadmissionReport>;
+                 ReleaseRequest, ReleaseReport, SinkStatus, FeedUpdate, FetchRequest, PlayerReport,
+                 FenceUpdate, RecordRequest, ClockProbe, ClockReply, Snapshot, MediaReport,
+                 TimecodeReport, OutputReport, SinkCommand, SinkCommandReply, RegisterUpdate,
+                 RetryQuery, RetryReport, LevelCopy, LevelCopyReply, ReadmissionQuery,
+                 ReadmissionReport>;
 
 }  // namespace cuelock

@@ -48,6 +48,8 @@ struct NodeContext {
   HostTable hosts;
   /// Set with `now`. Its only use is to measure an outage of the whole rig.
   WallTime wall_time;
+  /// The measured round trip between this node and the sink, or from the sink to a typical player.
+  Duration round_trip{};
 
   void send_message(NodeId destination, Message message, Delivery delivery = Delivery::kUrgent) {
     multicast_message({&destination, 1}, std::move(message), delivery);

@@ -1,13 +1,6 @@
 #include "model/rig.h"
 
 namespace cuelock {
-namespace {
-
-/// Time for a release to travel from the sink to the players before they render.
-constexpr Duration kReleaseGuard = 3ms;
-
-}  // namespace
-
 Role Rig::get_role(NodeId node) const {
   if (is_sink(node)) return Role::kSink;
   return is_voter(node) ? Role::kVoter : Role::kPlayer;

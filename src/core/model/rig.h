@@ -40,6 +40,9 @@ struct Asset {
 /// What every node knows about the cluster before it starts. Both logs store node ids: the voters,
 /// the first sink, then two players per surface.
 struct Rig {
+  /// The least time for a release to travel from the sink to the players before they render.
+  static constexpr Duration kReleaseGuard = 3ms;
+
   std::size_t voter_count = kMaxVoterCount;
   std::vector<Surface> surfaces;  ///< Indexed by SurfaceId.
   std::vector<Asset> assets;      ///< Indexed by AssetId, in manifest order.

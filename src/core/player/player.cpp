@@ -20,7 +20,7 @@ constexpr std::size_t kMaxMediaNeedCount = 4 * kLayerCount;
 /// No hold waits longer for a cue's following frames. After 100 ms the sink would refuse cues.
 constexpr Duration kMaxFollowingFrameWait = 80ms;
 
-/// Reports announce a player that sends no records yet. Afterwards the sink asks when it needs one.
+/// Reports announce a player that sends no records yet. Afterwards each record carries one.
 constexpr Duration kStartupReportInterval = 20ms;
 
 }  // namespace
@@ -52,7 +52,7 @@ void Player::receive_message(const Origin& origin, const Message& message) {
             if (fence_.holder == Incarnation()) clock_.start_settling();
           },
           [&](const RecordRequest& request) {
-            if (record_ && record_->show_frame == request.frame) record_due_ = true;
+            if (record_ && record_->show_frame == request.frame) record_requested_ = true;
           },
           [&](const ClockProbe& probe) { clock_.answer_probe(origin, probe); },
           [&](const ClockReply& reply) { clock_.receive_reply(origin, reply); },
@@ -70,9 +70,12 @@ void Player::handle_update(const Origin& origin, const FeedUpdate& update) {
   if (release_ == announced_release_ && !std::exchange(caught_up_, true)) {
     context_.record_event("player_caught_up");
   }
-  if (origin.delivery == Delivery::kDeferred) return;
-  report_delivery_ = Delivery::kUrgent;
-  if (context_.rig.is_sink(origin.node)) next_report_time_ = context_.now;
+  if (update.sent_at) {
+    update_times_ = {*update.sent_at, origin.arrival};
+    pacer_.set_holds_deferred(update.defers_holds);
+  }
+  if (update.report_request != ReportRequest::kNone) is_hold_awaited_ = true;
+  if (update.report_request == ReportRequest::kImmediate) next_report_time_ = context_.now;
 }
 
 void Player::validate_release() {
@@ -97,13 +100,14 @@ void Player::poll() {
                                           estimate->to_show_time(context_.now) - render_offset_));
   // A small correction of the clock across a frame boundary does not render a frame twice.
   if (record_ && record_->show_frame == frame + 1) frame = record_->show_frame;
-  report_progress(frame);
+  const auto held = find_held_position(frame);
   if (caught_up_) {
     render_frame(frame);
     if (std::exchange(compacted_frame_, frame) != frame) feed_.compact_log(release_);
     context_.wake_at(
         estimate->to_local_time(context_.rig.get_render_start(frame + 1) + render_offset_));
   }
+  report_progress({held, release_, frame}, *estimate);
 }
 
 void Player::check_overdue_release(ShowFrame frame) {
@@ -118,6 +122,7 @@ void Player::check_overdue_release(ShowFrame frame) {
 void Player::render_frame(ShowFrame frame) {
   const auto& state = timeline_.advance_to(frame);
   const auto& history = state.history;
+  const bool is_requested = std::exchange(record_requested_, false);
   report_media(state.media->version);
   if (state.last_executed.frame > frame || missing_version_ == state.media->version) return;
   // A release that arrives after the render start can still make the deadline: render again.
@@ -132,10 +137,7 @@ void Player::render_frame(ShowFrame frame) {
   }
   const auto epoch =
       fence_.get_valid_epoch(context_.rig.get_slot(context_.id), context_.incarnation);
-  if (std::exchange(record_due_, false) || record_->epoch != epoch) {
-    record_->epoch = epoch;
-    context_.send_message(context_.rig.get_sink(), *record_, Delivery::kDeferred);
-  }
+  record_due_ = std::exchange(record_->epoch, epoch) != epoch || is_requested;
 }
 
 void Player::report_media(MediaVersion version) {
@@ -145,20 +147,37 @@ void Player::report_media(MediaVersion version) {
   auto status = media_.get_status();
   missing_version_.reset();
   if (status.phase == MediaPhase::kMissing) missing_version_ = status.version;
-  context_.send_message(context_.rig.get_sink(), MediaReport{{{context_.id, std::move(status)}}},
-                        Delivery::kDeferred);
+  context_.multicast_message(sinks_, MediaReport{{{context_.id, std::move(status)}}},
+                             Delivery::kDeferred);
 }
 
-void Player::report_progress(ShowFrame frame) {
-  const PlayerReport report{find_held_position(frame), release_, frame};
-  if (report.held != sent_report_.held || report.release != sent_report_.release ||
-      context_.now >= next_report_time_) {
+void Player::report_progress(PlayerReport report, const ClockEstimator& clock) {
+  const bool has_record = std::exchange(record_due_, false);
+  const bool has_new_hold = report.held != sent_report_.held;
+  const bool has_changed = has_new_hold || report.release != sent_report_.release;
+  const bool fully_held = report.held == log_.get_last_position();
+  const bool is_requested = context_.check_deadline(next_report_time_) || (!record_ && has_changed);
+  const bool is_hold_due =
+      is_hold_awaited_ && has_new_hold && !has_record && !is_requested &&
+      pacer_.is_report_due(timeline_.get_unreleased(),
+                           log_.contains(sent_report_.held) ? sent_report_.held.index : LogIndex(),
+                           fully_held, clock);
+  // A player that cannot render sends a report in place of each record.
+  const bool replaces_record = has_changed && report.rendered_frame > sent_report_.rendered_frame;
+  if (has_record || is_requested || is_hold_due || replaces_record) {
+    if (has_record) report.record = record_;
+    report.round_trip = context_.round_trip;
+    if (const auto times = std::exchange(update_times_, std::nullopt))
+      report.echo = {times->first, clock.to_show_time(times->second),
+                     clock.to_show_time(context_.now)};
+    if (is_hold_due) pacer_.observe_report();
+    const bool is_urgent = is_requested || (is_hold_awaited_ && has_new_hold);
+    context_.multicast_message(sinks_, report, is_urgent ? Delivery::kUrgent : Delivery::kDeferred);
     sent_report_ = report;
     next_report_time_ = record_ ? kDistantFuture : context_.now + kStartupReportInterval;
-    context_.send_message(context_.rig.get_sink(), report, report_delivery_);
-    if (record_ && report.held == log_.get_last_position()) report_delivery_ = Delivery::kDeferred;
+    context_.wake_at(next_report_time_);
   }
-  context_.wake_at(next_report_time_);
+  if (fully_held && sent_report_.held == report.held) is_hold_awaited_ = false;
 }
 
 LogPosition Player::find_held_position(ShowFrame frame) {

@@ -5,6 +5,7 @@
 #include "clock/clock_follower.h"
 #include "feed/feed_follower.h"
 #include "model/devices.h"
+#include "player/report_pacer.h"
 #include "timeline/timeline.h"
 
 namespace cuelock {
@@ -29,7 +30,8 @@ class Player final : public Node {
   void check_overdue_release(ShowFrame frame);
   void render_frame(ShowFrame frame);
   void report_media(MediaVersion version);
-  void report_progress(ShowFrame frame);
+  /// Sends the record or a report if one is due.
+  void report_progress(PlayerReport report, const ClockEstimator& clock);
   /// Also starts loading the media of upcoming cues.
   [[nodiscard]] LogPosition find_held_position(ShowFrame frame);
   /// Lowers `held_index` while a slow disk loads the frames that follow a cue's first ones.
@@ -39,6 +41,7 @@ class Player final : public Node {
   MediaSource& media_;
   Renderer& renderer_;
   Duration render_offset_;
+  std::vector<NodeId> sinks_ = context_.rig.list_sinks(context_.rig.get_surface(context_.id));
   ClockFollower clock_;
   FeedFollower feed_;
   const Log& log_;
@@ -65,12 +68,16 @@ class Player final : public Node {
 
   Fence fence_;
   std::optional<FrameRecord> record_;
+  bool record_requested_ = false;
   bool record_due_ = false;
   /// The frame of `record_` when the last message of the sink arrived.
   ShowFrame sink_message_frame_;
   PlayerReport sent_report_;
-  /// Urgent from an urgent update until everything in it is held.
-  Delivery report_delivery_ = Delivery::kUrgent;
+  ReportPacer pacer_{context_};
+  /// From an update that asks for a report until a report has held the whole log.
+  bool is_hold_awaited_ = true;
+  /// When the last update that has not been echoed was sent, and when it arrived.
+  std::optional<std::pair<ShowTime, LocalTime>> update_times_;
   LocalTime next_report_time_ = kDistantPast;
 };
 

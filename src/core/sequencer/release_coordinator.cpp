@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kSinkTimeout = 250ms;
 constexpr Duration kFirstReportTimeout = 20ms;
 /// Time for the report of a release made just before the cutoff to arrive.
-constexpr Duration kReportDelay = 1ms;
+constexpr Duration kMinReportDelay = 1ms;
 /// Exceeds the longest backoff of a Reschedule.
 constexpr Duration kMaxLogLead = 2s;
 
@@ -42,6 +42,7 @@ void ReleaseCoordinator::receive_report(NodeId sender, const ReleaseReport& repo
   sink_clock_era_ = report.clock_era;
   sink_generation_ = get_host_generation(report.sink_incarnation);
   dark_surfaces_ = report.dark_surfaces;
+  sink_load_ = report.load;
   if (report.release.index > release_index_) {
     release_index_ = report.release.index;
     miss_count_ = 0;
@@ -179,9 +180,9 @@ void ReleaseCoordinator::check_unreleased_requests() {
         std::min(undecided.assigned_frame, earliest_frame.value_or(undecided.assigned_frame));
   }
   if (!earliest_frame) return;
-  const auto cutoff =
-      clock_.get_estimate()->to_local_time(context_.rig.get_cutoff(*earliest_frame));
-  if (context_.check_deadline(cutoff + kReportDelay)) {
+  const auto cutoff = clock_.get_estimate()->to_local_time(
+      context_.rig.get_cutoff(*earliest_frame) - sink_load_.cutoff_advance);
+  if (context_.check_deadline(cutoff + std::max(kMinReportDelay, context_.round_trip))) {
     context_.record_event("cutoff_missed");
     ++miss_count_;
     start_round();

@@ -34,6 +34,7 @@ class ReleaseCoordinator {
   [[nodiscard]] bool is_starting() const;
   [[nodiscard]] LogIndex get_release_index() const { return release_index_; }
   [[nodiscard]] const SurfaceSet& get_dark_surfaces() const { return dark_surfaces_; }
+  [[nodiscard]] const SinkLoad& get_sink_load() const { return sink_load_; }
 
  private:
   [[nodiscard]] bool is_round_open() const { return request_.sink_incarnation != Incarnation(); }
@@ -69,6 +70,7 @@ class ReleaseCoordinator {
   std::int64_t sink_generation_ = 0;
   SurfaceSet dark_surfaces_;
   LocalTime start_time_ = context_.now;
+  SinkLoad sink_load_;
   LocalTime presenting_time_ = kDistantPast;
 };
 

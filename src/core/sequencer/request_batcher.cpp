@@ -1,6 +1,5 @@
 #include "sequencer/request_batcher.h"
 
-#include "model/fan_out_time.h"
 #include "wire/operation_codec.h"
 
 namespace cuelock {
@@ -12,11 +11,10 @@ constexpr std::size_t kMaxBatchCount = 2000;
 constexpr std::size_t kMaxBatchBytes = std::size_t{128} * 1024;
 /// Every node handles a batch in one step, which must stay well below the election timeout.
 constexpr std::size_t kMaxBatchActionCount = 2500;
-/// A batch of any size costs two syncs and up to two wake-ups per surface. The gap between batches
+/// A batch of any size costs two syncs and a message to each player. The gap between batches
 /// therefore grows, from a sixth of this interval after a quiet period to all of it.
 constexpr Duration kSustainedBatchInterval = 4ms;
 constexpr int kBatchGapDivisor = 6;
-constexpr Duration kMaxReleaseWait = 20ms;
 /// A Reschedule reads every unreleased request in one step, so full batches must not accumulate.
 constexpr Duration kMaxFullBatchReleaseWait = 250ms;
 /// A few requests at once are usually the start of a burst that is arriving through several voters.
@@ -51,40 +49,72 @@ void RequestBatcher::add_requests(ForwardedRequests requests, std::size_t undeci
   queued_requests_.push_back(std::move(requests));
 }
 
-bool RequestBatcher::is_batch_due(LogIndex commit_index, LogIndex release_index) {
-  if (queued_requests_.empty() || !context_.check_deadline(next_batch_time_)) return false;
-  // A third batch in flight would only take processor time from the first, so batches grow instead.
+bool RequestBatcher::is_batch_due(LogIndex release_index, const ClockEstimator& clock) {
+  if (queued_requests_.empty()) return false;
   // The wait for a release is bounded, because the request that unblocks it may be in the queue.
-  const auto [index, deadline] = recent_batches_.front();
-  const auto unreleased = log_.find_last_timed(release_index, index);
-  if (index > commit_index || (unreleased && !context_.check_deadline(deadline))) return false;
+  const auto [index, deadline] = full_batches_.front();
+  if (log_.find_last_timed(release_index, index) && !context_.check_deadline(deadline))
+    return false;
+
+  // Frames do not decrease in log order. So the requests of a new frame wait for those of the
+  // previous one that other voters are still forwarding.
+  const auto& frame_rate = context_.rig.frame_rate;
+  const auto frame = frame_rate.get_frame_at(clock.to_show_time(context_.now));
+  const auto frame_start = clock.to_local_time(frame_rate.get_frame_start(frame));
+  const auto round_trip = context_.rig.voter_count == 1
+                              ? Duration()
+                              : std::min(context_.round_trip, frame_rate.get_period() / 6);
+  const bool is_forwarded = context_.check_deadline(frame_start + (2 * round_trip));
+  const auto is_earlier = [&](const ForwardedRequests& requests) {
+    return requests.received_frame < frame;
+  };
+  const bool has_earlier = std::ranges::any_of(queued_requests_, is_earlier);
+  if (!has_earlier && !is_forwarded) return false;
+  // The last requests of a frame have the least time, so they do not wait for the gap.
+  if (has_earlier && context_.check_deadline(frame_start + round_trip) &&
+      last_batch_time_ < frame_start + round_trip)
+    next_batch_time_ = first_queued_time_ = kDistantPast;
+  if (!is_gap_over()) {
+    context_.wake_at(clock.to_local_time(frame_rate.get_frame_start(frame + 1)) + round_trip);
+    return false;
+  }
+  const auto later = std::ranges::stable_partition(queued_requests_, is_earlier);
+  due_count_ = queued_requests_.size() - (is_forwarded ? 0 : later.size());
+  return true;
+}
+
+bool RequestBatcher::is_gap_over() {
+  if (!context_.check_deadline(next_batch_time_)) return false;
   const bool is_array = queued_count_ >= kMinArrayCount && last_queued_time_ == first_queued_time_;
   return queued_count_ == 1 || queued_count_ >= kMaxBatchCount || is_array ||
          context_.check_deadline(
-             std::min(last_queued_time_ + scale_to_rig(kBurstGap, context_.rig),
-                      first_queued_time_ + scale_to_rig(kMaxBurstWait, context_.rig)));
+             std::min(last_queued_time_ + kBurstGap, first_queued_time_ + kMaxBurstWait));
 }
 
 void RequestBatcher::take_batch(const std::function<std::size_t(const ForwardedRequests&)>& stamp) {
+  last_batch_time_ = context_.now;
+  sustained_time_ = std::max(sustained_time_, context_.now) + kSustainedBatchInterval;
+  next_batch_time_ = context_.now + std::min(kSustainedBatchInterval,
+                                             (sustained_time_ - context_.now) / kBatchGapDivisor);
   sustained_time_ =
-      std::max(sustained_time_, context_.now) +
-      std::max(kSustainedBatchInterval, scale_to_rig(kSustainedBatchInterval / 2, context_.rig));
-  next_batch_time_ = context_.now + (sustained_time_ - context_.now) / kBatchGapDivisor;
+      std::min(sustained_time_, context_.now + (kSustainedBatchInterval * kBatchGapDivisor));
   std::size_t count = 0;
   std::size_t byte_count = 0;
   std::size_t action_count = 0;
   const auto is_full = [&] {
     return byte_count >= kMaxBatchBytes || action_count >= kMaxBatchActionCount;
   };
-  for (; !queued_requests_.empty() && count < kMaxBatchCount && !is_full();
-       queued_requests_.pop_front()) {
-    byte_count += queued_requests_.front().payloads.size();
-    action_count += stamp(queued_requests_.front());
-    count += queued_requests_.front().sizes.size();
+  for (; due_count_ > 0 && count < kMaxBatchCount && !is_full(); --due_count_) {
+    const auto requests = std::move(queued_requests_.front());
+    queued_requests_.pop_front();
+    byte_count += requests.payloads.size();
+    action_count += stamp(requests);
+    count += requests.sizes.size();
   }
   queued_count_ -= count;
-  const auto wait = is_full() ? kMaxFullBatchReleaseWait : kMaxReleaseWait;
-  recent_batches_ = {recent_batches_.back(), {log_.get_last_index(), context_.now + wait}};
+  if (is_full())
+    full_batches_ = {full_batches_.back(),
+                     {log_.get_last_index(), context_.now + kMaxFullBatchReleaseWait}};
   if (queued_requests_.empty()) return;
   next_batch_time_ = context_.now;
   context_.wake_at(next_batch_time_);

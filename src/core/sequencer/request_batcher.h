@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "clock/clock_estimator.h"
 #include "model/node.h"
 
 namespace cuelock {
@@ -18,7 +19,7 @@ class RequestBatcher {
   /// For requests that were taken before their predecessors.
   void requeue_requests(ForwardedRequests requests);
   void clear() { queued_requests_.clear(); }
-  [[nodiscard]] bool is_batch_due(LogIndex commit_index, LogIndex release_index);
+  [[nodiscard]] bool is_batch_due(LogIndex release_index, const ClockEstimator& clock);
   /// Passes each message of the batch to `stamp`, which returns the number of its actions.
   void take_batch(const std::function<std::size_t(const ForwardedRequests&)>& stamp);
 
@@ -27,6 +28,8 @@ class RequestBatcher {
   }
 
  private:
+  [[nodiscard]] bool is_gap_over();
+
   NodeContext& context_;
   const Log& log_;
   std::deque<ForwardedRequests> queued_requests_;
@@ -35,8 +38,11 @@ class RequestBatcher {
   std::map<Incarnation, std::int64_t> panic_sequences_;
   LocalTime first_queued_time_;
   LocalTime last_queued_time_;
-  /// Of the last two batches: the last index, and the end of the wait for its release.
-  std::array<std::pair<LogIndex, LocalTime>, 2> recent_batches_;
+  /// Of the last two full batches: the last index, and the end of the wait for its release.
+  std::array<std::pair<LogIndex, LocalTime>, 2> full_batches_;
+  /// The messages at the front of the queue that the next batch may take.
+  std::size_t due_count_ = 0;
+  LocalTime last_batch_time_ = kDistantPast;
   LocalTime next_batch_time_ = kDistantPast;
   /// When the batches so far would end at the sustained rate.
   LocalTime sustained_time_ = kDistantPast;

@@ -99,7 +99,7 @@ void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters,
   observe_health(healthy_voters);
   outage_starts_ = outage_starts;
   if (!is_accepting() && !is_starting()) batcher_.clear();
-  if (is_accepting() && batcher_.is_batch_due(commit_index, coordinator_.get_release_index())) {
+  if (is_accepting() && batcher_.is_batch_due(coordinator_.get_release_index(), *clock_.get_estimate())) {
     const auto inputs = get_stamp_inputs();
     batcher_.take_batch([&](const auto& requests) { return stamp_requests(requests, inputs); });
   }
@@ -128,7 +128,8 @@ StampInputs Sequencer::get_stamp_inputs() const {
           snapshots_,
           voter_failure_time_ ? clock_.get_frame_at(*voter_failure_time_).value_or(ShowFrame())
                               : ShowFrame(),
-          std::move(outage_frames)};
+          std::move(outage_frames),
+          coordinator_.get_sink_load()};
 }
 
 }  // namespace cuelock

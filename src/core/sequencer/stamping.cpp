@@ -254,6 +254,14 @@ std::optional<Refusal> stamp_command(const ServiceChange& /*change*/, StampedReq
   return std::nullopt;
 }
 
+ShowFrame get_first_releasable_frame(const StampInputs& inputs) {
+  const auto [cutoff_advance, is_congested] = inputs.sink_load;
+  // The holds are as slow as the announcement. At a congested sink they come with the records.
+  auto budget = kMinReleaseBudget + (2 * cutoff_advance);
+  if (is_congested) budget += inputs.rig.frame_rate.get_period();
+  return inputs.rig.get_first_open_frame(inputs.now + budget);
+}
+
 void assign_frames(StampedRequest& stamped, ShowFrame received_frame, const StampInputs& inputs) {
   const auto& rig = inputs.rig;
   const auto& request = stamped.request;
@@ -262,10 +270,10 @@ void assign_frames(StampedRequest& stamped, ShowFrame received_frame, const Stam
   if (!is_timed(request)) return;
   stamped.requested_frame = request.at_frame.value_or(
       stamped.received_frame + request.delay_frames.value_or(rig.lead_frames));
-  stamped.assigned_frame =
-      std::max({stamped.requested_frame, stamped.received_frame + rig.lead_frames,
-                rig.get_first_open_frame(inputs.now + kMinReleaseBudget),
-                inputs.state_machine.get_state().minimum_frame});
+  stamped.assigned_frame = std::max(
+      {stamped.requested_frame,
+       stamped.received_frame + rig.lead_frames + (inputs.sink_load.is_congested ? 1 : 0),
+       get_first_releasable_frame(inputs), inputs.state_machine.get_state().minimum_frame});
   // A request that has already waited for a whole lead is not worth the risk of a missed cutoff.
   if (const auto frame = rig.frame_rate.get_frame_at(inputs.now);
       frame > stamped.received_frame + rig.lead_frames) {
@@ -376,10 +384,8 @@ Reschedule make_reschedule(LogIndex release_index, int miss_count, const StampIn
   const auto backoff_frames =
       std::min<std::int64_t>((1 << std::clamp(miss_count - 1, 0, kMaxBackoffExponent)) - 1,
                              inputs.rig.frame_rate.count_frames(kMaxBackoff));
-  Reschedule reschedule{
-      release_index,
-      inputs.rig.get_first_open_frame(inputs.now + kMinReleaseBudget) + backoff_frames,
-      inputs.state_machine.get_state().out_of_service | inputs.dark_surfaces};
+  Reschedule reschedule{release_index, get_first_releasable_frame(inputs) + backoff_frames,
+                        inputs.state_machine.get_state().out_of_service | inputs.dark_surfaces};
   reschedule.decision_frame = inputs.rig.frame_rate.get_frame_at(inputs.now);
   DependencyTracker dependencies;
   for (const auto& undecided : inputs.state_machine.get_state().undecided) {

@@ -20,6 +20,7 @@ struct StampInputs {
   ShowFrame voter_failure_frame;
   /// The start of each recent period in which the cluster refused requests.
   std::vector<ShowFrame> outage_frames;
+  SinkLoad sink_load;
   /// A cache for one batch of requests.
   mutable ScheduleForecast forecast{state_machine};
 };

@@ -14,6 +14,10 @@ class HoldMonitor {
   /// Called for each tick that the sink closes on time. `position` is what players should hold.
   void observe_tick(LogPosition position);
   [[nodiscard]] const SurfaceSet& get_blocking_surfaces() const { return blocking_surfaces_; }
+  /// True if `surface` lacks a position that was offered more than a tick before the last one.
+  [[nodiscard]] bool is_behind(SurfaceId surface) const {
+    return offers_[surface.value].tick_count > 1;
+  }
 
  private:
   /// The oldest position that a surface is not known to hold.

@@ -6,6 +6,8 @@ namespace cuelock {
 namespace {
 
 constexpr Duration kPlayerTimeout = 100ms;
+/// Only cues yield samples, so those of a past fault could otherwise remain.
+constexpr Duration kMaxSampleAge = 500ms;
 
 }  // namespace
 
@@ -30,10 +32,22 @@ void PlayerTable::observe_record(const Origin& origin, bool usable) {
   if (usable) process.usable_record_time = origin.arrival;
 }
 
-bool PlayerTable::observe_report(const Origin& origin, const PlayerReport& report) {
+bool PlayerTable::observe_report(const Origin& origin, const PlayerReport& report,
+                                 std::optional<Duration> round_trip) {
   auto& process = touch_process(origin);
+  last_arrival_ = std::max(last_arrival_, origin.arrival);
   process.held = std::max(process.held, report.held);
   process.release = std::max(process.release, report.release);
+  if (report.record) process.record_frame = report.record->show_frame;
+  process.base_round_trip = report.round_trip;
+  if (context_.now - process.sample_time > kMaxSampleAge) {
+    process.round_trip = {};
+    process.round_trip.add_sample(report.round_trip);
+  }
+  if (round_trip) {
+    process.round_trip.add_sample(*round_trip);
+    process.sample_time = context_.now;
+  }
   return is_ready(process);
 }
 
@@ -107,17 +121,33 @@ std::vector<NodeId> PlayerTable::list_connected_players() const {
   return players;
 }
 
-std::vector<NodeId> PlayerTable::list_lagging_players(LogPosition limit, LogPosition release,
-                                                      bool ready_only) const {
-  std::vector<NodeId> players;
+const PlayerTable::Process* PlayerTable::find_process(NodeId player) const {
+  const auto& processes = surfaces_[context_.rig.get_surface(player).value];
+  const auto* process = std::ranges::max_element(processes, {}, [&](const Process& candidate) {
+    return candidate.player == player ? candidate.message_time : kDistantPast;
+  });
+  return process->player == player && is_connected(*process) ? process : nullptr;
+}
+
+const PlayerTable::Process* PlayerTable::find_leading_process(SurfaceId surface) const {
+  const auto* process =
+      std::ranges::max_element(surfaces_[surface.value], {}, [&](const Process& candidate) {
+        return std::tuple(is_ready(candidate), is_connected(candidate), candidate.held);
+      });
+  return is_connected(*process) ? process : nullptr;
+}
+
+Duration PlayerTable::find_typical_round_trip() const {
+  std::vector<Duration> round_trips;
   for (const auto& processes : surfaces_) {
     for (const auto& process : processes) {
-      const bool included = ready_only ? is_ready(process) : is_connected(process);
-      if (included && (process.held < limit || process.release < release))
-        players.push_back(process.player);
+      if (is_ready(process)) round_trips.push_back(process.base_round_trip);
     }
   }
-  return players;
+  if (round_trips.empty()) return {};
+  const auto median = round_trips.begin() + ((std::ssize(round_trips) - 1) / 2);
+  std::ranges::nth_element(round_trips, median);
+  return *median;
 }
 
 }  // namespace cuelock

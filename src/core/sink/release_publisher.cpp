@@ -2,88 +2,211 @@
 
 #include <algorithm>
 
-#include "model/fan_out_time.h"
+#include "feed/feed_publisher.h"
+#include "model/hold_rule.h"
 
 namespace cuelock {
 namespace {
 
-constexpr Duration kReminderInterval = 2ms;
-/// The other players need a release only by the next cutoff. Waiting keeps the sink free for the
-/// confirmations, and lets one announcement cover several releases.
-constexpr Duration kMaxAnnouncementDelay = 6ms;
-/// An announcement that leaves later than this before a cutoff may arrive after the render start.
-/// It must then wake the player, which would otherwise sleep through most of the render window.
-constexpr Duration kUrgencyMargin = 3ms;
-/// Waking this many players takes longer than a hop through a voter.
-constexpr std::size_t kMinPlayersPerSender = 8;
+constexpr std::int64_t kMaxConcurrentRequestCount = 12;
+constexpr Duration kMinTimeout = 2ms;
+/// Isolated losses are repaired without a backoff.
+constexpr int kFastRetryCount = 2;
+constexpr int kMaxBackoffExponent = 2;
+/// How long before the render start the release is announced, unless the cutoff is advanced.
+constexpr Duration kMinAnnouncementLead = 6ms;
+/// With less time left, an announcement may arrive after the render start. It must then wake the
+/// player, which would otherwise sleep through most of the render window.
+constexpr Duration kMinDeferredLead = 5ms;
+
+Duration get_timeout(const PlayerTable::Process& process) {
+  return process.round_trip.get_timeout(kMinTimeout);
+}
 
 }  // namespace
 
-void ReleasePublisher::poll(LogPosition limit, LogPosition release, VoterSet healthy_voters,
-                            LocalTime next_cutoff) {
-  const auto reminder_time = context_.now + scale_to_rig(kReminderInterval, context_.rig);
-  if (std::exchange(update_.target, limit) != limit) {
-    next_reminder_time_ = std::min(next_reminder_time_, reminder_time);
-  }
-  if (std::exchange(update_.release, release) != release) {
-    wake_responders(healthy_voters);
-    announcement_time_ =
-        std::min({announcement_time_, next_cutoff, context_.now + kMaxAnnouncementDelay});
-    next_reminder_time_ = reminder_time;
-  }
-  if (context_.check_deadline(announcement_time_)) {
-    announcement_time_ = kDistantFuture;
-    const bool is_urgent =
-        context_.now + kUrgencyMargin > std::exchange(cue_cutoff_, kDistantFuture);
-    context_.multicast_message(players_.list_lagging_players({}, release, false),
-                               FeedUpdate{{}, release, release},
-                               is_urgent ? Delivery::kUrgent : Delivery::kDeferred);
-  }
-  if (context_.now >= next_reminder_time_) {
-    next_reminder_time_ = retransmit_offer() ? reminder_time : kDistantFuture;
-  }
-  context_.wake_at(next_reminder_time_);
+ReleasePublisher::ReleasePublisher(NodeContext& context, const ReferenceClock& clock,
+                                   const PlayerTable& players, const Switcher& switcher,
+                                   UnheldEntries& unheld_entries, LoadMonitor& load)
+    : context_(context),
+      clock_(clock),
+      players_(players),
+      switcher_(switcher),
+      unheld_entries_(unheld_entries),
+      load_(load),
+      links_(context.rig.get_node_count()),
+      addressed_releases_(context.rig.surfaces.size()) {}
+
+void ReleasePublisher::observe_released_cue(LogPosition release, ShowFrame frame,
+                                            const SurfaceSet& surfaces) {
+  load_.observe_released_cue();
+  cue_frame_ = std::min(frame, cue_frame_.value_or(frame));
+  surfaces.visit_members(
+      [&](SurfaceId surface) { addressed_releases_[surface.value] = {release, context_.now}; });
 }
 
-void ReleasePublisher::wake_responders(VoterSet healthy_voters) {
-  const auto unconfirmed = confirmations_.get_missing_surfaces();
-  auto players = players_.list_lagging_players({}, update_.release, false);
-  std::erase_if(players, [&](NodeId player) {
-    const auto surface = context_.rig.get_surface(player);
-    const auto& status = switcher_.get_statuses()[surface.value];
-    // A player of a blank surface may not be rendering yet, and would then wake too late.
-    return status.on_air && (!unconfirmed.contains(surface) || !status.is_responder(player));
+void ReleasePublisher::poll(LogPosition limit, LogPosition release, const ReleaseDecision& decision,
+                            const SurfaceSet& unconfirmed_surfaces) {
+  limit_ = limit;
+  if (std::exchange(release_, release) != release) {
+    is_announcement_needed_ = true;
+    blocked_time_ = kDistantFuture;
+  }
+  blocked_time_ =
+      decision.blocking_surfaces.empty() ? kDistantFuture : std::min(blocked_time_, context_.now);
+  request_reports(decision, unconfirmed_surfaces);
+  if (is_announcement_needed_) announce_release(decision.blocked_frame);
+}
+
+void ReleasePublisher::announce_release(std::optional<ShowFrame> blocked_frame) {
+  const auto& rig = context_.rig;
+  auto frame =
+      std::max(announced_frame_, rig.get_render_frame(clock_.to_show_time(context_.now))) + 1;
+  frame = std::min(frame, cue_frame_.value_or(frame));
+  const auto render_start = clock_.to_local_time(rig.get_render_start(frame));
+  const auto lead = kMinAnnouncementLead + load_.get_load().cutoff_advance;
+  // Another release for this frame would need another announcement.
+  if (!context_.check_deadline(
+          blocked_frame == frame
+              ? clock_.to_local_time(rig.get_cutoff(frame) - load_.get_load().cutoff_advance)
+              : render_start - lead))
+    return;
+
+  const bool is_urgent =
+      std::exchange(cue_frame_, std::nullopt) == frame &&
+      render_start - context_.now < std::max(kMinDeferredLead, 2 * context_.round_trip);
+  announced_frame_ = std::max(announced_frame_, frame);
+  is_announcement_needed_ = false;
+  const auto previous_render_start = clock_.to_local_time(rig.get_render_start(frame - 1));
+  // The players on air come first.
+  for (const bool responders : {true, false}) {
+    for (const auto player : rig.list_nodes(Role::kPlayer)) {
+      const auto& status = switcher_.get_statuses()[rig.get_surface(player).value];
+      const auto* process = players_.find_process(player);
+      if (status.is_responder(player) != responders || process == nullptr ||
+          process->release >= release_)
+        continue;
+      is_announcement_needed_ = true;
+      auto& link = links_[player.value];
+      if (link.release == release_ && link.send_time >= previous_render_start) continue;
+      // A player of a blank surface may not be rendering yet, and would then wake too late.
+      send_update(*process, ReportRequest::kNone,
+                  is_urgent || !status.on_air ? Delivery::kUrgent : Delivery::kDeferred);
+      link.retry_time = std::max(context_.now, render_start) + get_timeout(*process);
+    }
+  }
+  if (is_announcement_needed_)
+    context_.wake_at(clock_.to_local_time(rig.get_render_start(announced_frame_ + 1)) - lead);
+}
+
+void ReleasePublisher::request_reports(const ReleaseDecision& decision,
+                                       const SurfaceSet& unconfirmed_surfaces) {
+  const bool is_overdue = !decision.blocking_surfaces.empty() &&
+                          context_.check_deadline(std::max(get_overdue_time(decision.blocked_frame),
+                                                           players_.get_idle_time()));
+  std::vector<const PlayerTable::Process*> overdue;
+  std::vector<const PlayerTable::Process*> optional;
+  (decision.blocking_surfaces | unconfirmed_surfaces).visit_members([&](SurfaceId surface) {
+    for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
+      const auto* process = players_.find_process(context_.rig.get_player(surface, slot));
+      if (process == nullptr) continue;
+      if (decision.blocking_surfaces.contains(surface) && players_.is_ready(*process) &&
+          context_.check_deadline(get_hold_request_time(*process))) {
+        (is_overdue ? overdue : optional).push_back(process);
+      } else if (unconfirmed_surfaces.contains(surface) &&
+                 context_.check_deadline(get_confirmation_request_time(*process))) {
+        optional.push_back(process);
+      }
+    }
   });
-  const auto share = std::max(kMinPlayersPerSender, players.size() / (healthy_voters.count() + 1));
-  for (const auto voter : context_.rig.list_nodes(Role::kVoter)) {
-    if (!healthy_voters[voter.value] || players.size() <= share) continue;
-    const auto first = players.end() - static_cast<std::ptrdiff_t>(share);
-    context_.send_message(voter, RelayedRelease{update_.release, {first, players.end()}});
-    players.erase(first, players.end());
+  // The wait ends only with the last answer, so the budget must cover all of them. Many answers
+  // would delay the holds that are on their way.
+  const bool is_small = std::ssize(optional) <= kMaxConcurrentRequestCount;
+  if (!optional.empty() && (is_small || decision.blocking_surfaces.empty()) &&
+      context_.check_deadline(std::max(load_.get_ready_time(2 * std::ssize(optional)),
+                                       is_small ? kDistantPast : players_.get_idle_time())))
+    overdue.insert(overdue.end(), optional.begin(), optional.end());
+  for (const auto* process : overdue) {
+    send_update(*process, ReportRequest::kImmediate, Delivery::kUrgent);
+    auto& link = links_[process->player.value];
+    const std::pair progress(process->held, process->release);
+    link.retry_count =
+        std::exchange(link.progress, progress) == progress ? link.retry_count + 1 : 0;
+    const auto exponent = std::clamp(link.retry_count - kFastRetryCount, 0, kMaxBackoffExponent);
+    link.retry_time = context_.now + (get_timeout(*process) * (1 << exponent));
+    context_.wake_at(link.retry_time);
   }
-  context_.multicast_message(players, update_);
 }
 
-bool ReleasePublisher::retransmit_offer() {
-  const auto unconfirmed = confirmations_.get_missing_surfaces();
-  auto players = players_.list_lagging_players(update_.target, update_.release, true);
-  std::erase_if(players, [&](NodeId player) {
-    const auto surface = context_.rig.get_surface(player);
-    return !unconfirmed.contains(surface) &&
-           (update_.target == update_.release ||
-            players_.get_held_index(surface, update_.target) == update_.target.index);
-  });
-  send_repair(context_, players, update_);
-  return !players.empty() || update_.target != update_.release;
+LocalTime ReleasePublisher::get_hold_request_time(const PlayerTable::Process& process) const {
+  const auto& link = links_[process.player.value];
+  return std::max(blocked_time_ + get_timeout(process),
+                  link.awaits_report ? link.retry_time : kDistantPast);
 }
 
-void ReleasePublisher::repeat_release(bool is_last_in_tick) {
-  context_.multicast_message(players_.list_lagging_players({}, tick_release_, !is_last_in_tick),
-                             update_);
-  if (is_last_in_tick && update_.release != tick_release_) {
-    context_.multicast_message(players_.list_lagging_players({}, update_.release, true), update_,
-                               Delivery::kDeferred);
+LocalTime ReleasePublisher::get_confirmation_request_time(
+    const PlayerTable::Process& process) const {
+  const auto surface = context_.rig.get_surface(process.player);
+  const auto [release, release_time] = addressed_releases_[surface.value];
+  if (process.release >= release) return kDistantFuture;
+  const auto& link = links_[process.player.value];
+  if (link.release >= release || (link.awaits_report && process.release < link.release))
+    return link.retry_time;
+  // The standby is asked only if the answer of the player on air is late.
+  const auto on_air = switcher_.get_statuses()[surface.value].on_air.value_or(process.player);
+  if (on_air == process.player) return release_time;
+  const auto& partner_link = links_[on_air.value];
+  return partner_link.release >= release && partner_link.retry_count == 0
+             ? partner_link.retry_time
+             : release_time + get_timeout(process);
+}
+
+LocalTime ReleasePublisher::get_overdue_time(std::optional<ShowFrame> blocked_frame) const {
+  // Each record carries a hold, and so does a report at the hold deadline.
+  auto time = blocked_time_ + context_.rig.frame_rate.get_period();
+  if (blocked_frame)
+    time = std::min(time, clock_.to_local_time(get_hold_deadline(context_.rig, *blocked_frame)));
+  return time + context_.round_trip;
+}
+
+void ReleasePublisher::repair_release(ShowFrame frame, const std::vector<bool>& delivered,
+                                      bool needs_evidence) {
+  for (const auto player : context_.rig.list_nodes(Role::kPlayer)) {
+    const auto* process = players_.find_process(player);
+    if (delivered[player.value] || process == nullptr || process->release >= tick_release_ ||
+        (needs_evidence && process->record_frame < frame))
+      continue;
+    const auto& link = links_[player.value];
+    if (link.release >= tick_release_ && context_.now < link.send_time + context_.round_trip)
+      continue;
+    send_update(*process, ReportRequest::kNone, Delivery::kUrgent);
   }
+}
+
+void ReleasePublisher::probe_players() {
+  for (const auto player : context_.rig.list_nodes(Role::kPlayer)) {
+    if (const auto* process = players_.find_process(player))
+      send_update(*process, ReportRequest::kNone, Delivery::kDeferred);
+  }
+}
+
+void ReleasePublisher::send_update(const PlayerTable::Process& process, ReportRequest request,
+                                   Delivery delivery) {
+  const bool awaits_report = request == ReportRequest::kImmediate;
+  // The player fetches what it lacks of the target, so that is higher only where a hold is awaited.
+  FeedUpdate update{{}, awaits_report ? limit_ : release_, release_};
+  if (const auto* projector = unheld_entries_.find_projector(process, limit_))
+    update = make_projected_update(*projector, context_.rig.get_surface(process.player),
+                                   std::max(update.target, projector->get_last()), release_);
+  update.report_request = request;
+  update.defers_holds = !load_.is_budget_sustainable();
+  update.sent_at = clock_.to_show_time(context_.now);
+  load_.observe_update(process.player, *update.sent_at);
+  context_.send_message(process.player, std::move(update), delivery);
+  auto& link = links_[process.player.value];
+  link.release = release_;
+  link.send_time = context_.now;
+  link.awaits_report = awaits_report;
 }
 
 }  // namespace cuelock

@@ -1,46 +1,75 @@
 #pragma once
 
-#include "sink/confirmation_tracker.h"
-#include "sink/player_table.h"
+#include "clock/reference_clock.h"
+#include "sink/load_monitor.h"
+#include "sink/release_rule.h"
 #include "sink/switcher.h"
 
 namespace cuelock {
 
-/// Tells players the release and the position that they should hold.
+/// Tells players the release, and asks for the holds and confirmations that the cue path awaits.
+/// Each message has the entries that its player has not held, if they fit one datagram.
 ///
-/// Waking a process costs more than anything it then does with an announcement, and every player
-/// wakes for the next tick anyway. So an announcement is urgent only if the cue path waits for that
-/// player's answer, or if the player may render without it.
+/// Every player that lacks the release gets it once per tick, before it renders, and answers with
+/// its record. Earlier messages only shorten the wait for a release or an acknowledgement, so they
+/// are sent from a budget.
 class ReleasePublisher {
  public:
-  ReleasePublisher(NodeContext& context, const PlayerTable& players, const Switcher& switcher,
-                   const ConfirmationTracker& confirmations)
-      : context_(context), players_(players), switcher_(switcher), confirmations_(confirmations) {}
+  ReleasePublisher(NodeContext& context, const ReferenceClock& clock, const PlayerTable& players,
+                   const Switcher& switcher, UnheldEntries& unheld_entries, LoadMonitor& load);
 
-  /// Announces a new `release`, and reminds the surfaces that delay a hold or a confirmation.
-  void poll(LogPosition limit, LogPosition release, VoterSet healthy_voters, LocalTime next_cutoff);
-  /// Called before the `poll` that has its release.
-  void observe_released_cue(LocalTime cutoff) { cue_cutoff_ = std::min(cue_cutoff_, cutoff); }
+  /// `surfaces` must confirm a cue of `release`, at `frame`. Precedes the `poll` with that release.
+  void observe_released_cue(LogPosition release, ShowFrame frame, const SurfaceSet& surfaces);
+  /// `limit` is the position that the players should hold.
+  void poll(LogPosition limit, LogPosition release, const ReleaseDecision& decision,
+            const SurfaceSet& unconfirmed_surfaces);
   /// Called when the players start to render a frame.
-  void start_tick() { tick_release_ = update_.release; }
-  /// Repairs lost announcements. Called a few times per tick, after the players have reported.
-  void repeat_release(bool is_last_in_tick);
+  void start_tick() { tick_release_ = release_; }
+  /// Repeats the release to the players that are not `delivered` and may have rendered `frame`
+  /// without it. With `needs_evidence`, only if their record shows that.
+  void repair_release(ShowFrame frame, const std::vector<bool>& delivered, bool needs_evidence);
+  /// Sends every player an update, for the LoadMonitor.
+  void probe_players();
 
  private:
-  void wake_responders(VoterSet healthy_voters);
-  /// Returns whether another reminder may be needed, if only for a player that is not ready yet.
-  bool retransmit_offer();
+  /// The last message to one player.
+  struct Link {
+    LogPosition release;
+    LocalTime send_time = kDistantPast;
+    bool awaits_report = false;
+    /// When a request may be repeated, and how often it was since the player last made progress.
+    LocalTime retry_time = kDistantPast;
+    int retry_count = 0;
+    std::pair<LogPosition, LogPosition> progress;
+  };
+
+  void announce_release(std::optional<ShowFrame> blocked_frame);
+  void request_reports(const ReleaseDecision& decision, const SurfaceSet& unconfirmed_surfaces);
+  [[nodiscard]] LocalTime get_hold_request_time(const PlayerTable::Process& process) const;
+  [[nodiscard]] LocalTime get_confirmation_request_time(const PlayerTable::Process& process) const;
+  /// When holds that have not arrived count as lost, and are requested whatever the budget.
+  [[nodiscard]] LocalTime get_overdue_time(std::optional<ShowFrame> blocked_frame) const;
+  void send_update(const PlayerTable::Process& process, ReportRequest request, Delivery delivery);
 
   NodeContext& context_;
+  const ReferenceClock& clock_;
   const PlayerTable& players_;
   const Switcher& switcher_;
-  const ConfirmationTracker& confirmations_;
-  FeedUpdate update_;
+  UnheldEntries& unheld_entries_;
+  LoadMonitor& load_;
+  LogPosition limit_;
+  LogPosition release_;
   LogPosition tick_release_;
-  LocalTime announcement_time_ = kDistantFuture;
-  /// The earliest among the released cues that await the announcement.
-  LocalTime cue_cutoff_ = kDistantFuture;
-  LocalTime next_reminder_time_ = kDistantFuture;
+  std::vector<Link> links_;  ///< Indexed by NodeId.
+  /// By surface: the last release that it must confirm, and the time of that release.
+  std::vector<std::pair<LogPosition, LocalTime>> addressed_releases_;
+  /// Since when the release has waited for a hold without advancing.
+  LocalTime blocked_time_ = kDistantFuture;
+  /// Set until an announcement finds that every player has the release.
+  bool is_announcement_needed_ = false;
+  ShowFrame announced_frame_;
+  /// The earliest among the cues that were released since the last announcement.
+  std::optional<ShowFrame> cue_frame_;
 };
 
 }  // namespace cuelock

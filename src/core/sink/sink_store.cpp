@@ -46,10 +46,10 @@ SinkStore::SinkStore(NodeContext& context, Disk& disk)
       release_(file_.get_log().get_last_position()) {
   auto& state = file_.get_hard_state();
   // An earlier format has no version for its mute. It precedes every command of the stored era.
-  RegisterWrite mute{rig_.get_sink(),
+  RegisterWrite mute{rig_.get_mute_register(),
                      {state.clock_bound.sink_generation, state.clock_bound.era, ShowTime()},
                      std::exchange(state.unversioned_mute, MuteState::kOff),
-                     rig_.get_sink()};
+                     context.id};
   bool has_mute = !state.registers.table && (mute.is_set() || mute.version.era > ShowTime());
   if (const auto marker = disk.read_marker()) {
     const auto [term, index, tick, generation, era, time] = *marker;
@@ -83,7 +83,7 @@ void SinkStore::write_marker(LogPosition release, ShowFrame tick) {
         {release_.index, release.index, context_.now + kReleaseStoreTimeout});
   release_ = release;
   marked_tick_ = tick;
-  const auto mute = get_registers().get_write(rig_.get_sink());
+  const auto mute = get_registers().get_write(rig_.get_mute_register());
   const auto to_word = [](auto integer) { return static_cast<std::uint64_t>(integer); };
   disk_.write_marker(Marker{to_word(release.term.value), to_word(release.index.value),
                             tick.value + (to_word(mute.value) * kMuteUnit),

@@ -35,7 +35,7 @@ class SinkStore {
     return file_.get_hard_state().registers;
   }
   [[nodiscard]] MuteState get_mute() const {
-    return get_registers().get_write(rig_.get_sink()).value;
+    return get_registers().get_write(rig_.get_mute_register()).value;
   }
   /// See OutputRegisters::merge_writes. The marker has the mute at once.
   std::vector<RegisterWrite> merge_writes(std::span<const RegisterWrite> writes);

@@ -10,18 +10,10 @@ namespace {
 /// A record further ahead comes from a wrong clock and is a mismatch.
 constexpr std::int64_t kMaxEarlyFrames = 2;
 constexpr int kMaxRecordsPerTick = 8;
+/// When more records are missing, the cause is load rather than loss, and requests would add to it.
+constexpr std::size_t kMaxRequestCount = 48;
 
 }  // namespace
-
-void send_repair(NodeContext& context, std::vector<NodeId> players, Message message) {
-  constexpr std::size_t kMaxRepairCount = 48;
-  if (players.size() > kMaxRepairCount) {
-    const auto first = hash_integers(context.now.time_since_epoch().count()) % players.size();
-    std::ranges::rotate(players, players.begin() + static_cast<std::ptrdiff_t>(first));
-    players.resize(kMaxRepairCount);
-  }
-  context.multicast_message(players, std::move(message));
-}
 
 Switcher::Switcher(NodeContext& context, const OutputRegisters& registers)
     : context_(context),
@@ -107,18 +99,25 @@ std::vector<bool> Switcher::find_delivered(ShowFrame tick, const CueHistory& exp
   return delivered;
 }
 
-void Switcher::request_missing_records(ShowFrame tick, const CueHistory& expected) {
-  const auto delivered = find_delivered(tick, expected);
+void Switcher::request_missing_records(ShowFrame tick, const std::vector<bool>& delivered) {
   std::vector<NodeId> players;
   for (SurfaceId surface; surface.value < statuses_.size(); ++surface) {
     const auto& status = statuses_[surface.value];
     if (status.dark || (status.on_air && delivered[status.on_air->value])) continue;
     for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
       const auto player = context_.rig.get_player(surface, slot);
-      if (!delivered[player.value]) players.push_back(player);
+      // If its previous record was late, this one is probably queued too.
+      const auto& intake = intakes_[player.value];
+      const bool is_delayed = intake.tick == tick && intake.last_record.show_frame < tick;
+      if (!delivered[player.value] && !is_delayed) players.push_back(player);
     }
   }
-  send_repair(context_, std::move(players), RecordRequest{tick});
+  if (players.size() > kMaxRequestCount) {
+    const auto first = hash_integers(context_.now.time_since_epoch().count()) % players.size();
+    std::ranges::rotate(players, players.begin() + static_cast<std::ptrdiff_t>(first));
+    players.resize(kMaxRequestCount);
+  }
+  context_.multicast_message(players, RecordRequest{tick});
 }
 
 std::vector<ClassifiedRecord> Switcher::close_tick(ShowFrame tick, const CueHistory& expected,

@@ -11,10 +11,6 @@ namespace cuelock {
 
 inline constexpr Duration kDarkDelay = 100ms;
 
-/// Sends an urgent `message` to at most 48 of `players`, a different part each time. When more are
-/// behind, the cause is load rather than loss, and waking them all would add to it.
-void send_repair(NodeContext& context, std::vector<NodeId> players, Message message);
-
 /// Fences the players of each surface and selects one record per tick.
 ///
 /// A lease lasts as long as its holder delivers a good record for every tick, or no other process
@@ -36,7 +32,7 @@ class Switcher {
   /// The players with a good record for `tick` so far, indexed by NodeId.
   [[nodiscard]] std::vector<bool> find_delivered(ShowFrame tick, const CueHistory& expected) const;
   /// Asks again on every surface whose on-air player has no good record for `tick` yet.
-  void request_missing_records(ShowFrame tick, const CueHistory& expected);
+  void request_missing_records(ShowFrame tick, const std::vector<bool>& delivered);
   /// A blank tick that the sink closes `late` does not count towards darkness.
   [[nodiscard]] std::vector<ClassifiedRecord> close_tick(ShowFrame tick, const CueHistory& expected,
                                                          bool late);

@@ -66,10 +66,6 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
           [&](const FeedUpdate& update) { adopt_released_entries(update); },
           [&](const FetchRequest& request) { server_.serve_fetch(origin.node, request, release_); },
           [&](const MediaReport& report) { handle_media_report(origin, report); },
-          [&](const RelayedRelease& relayed) {
-            context_.multicast_message(relayed.players,
-                                       FeedUpdate{{}, relayed.release, relayed.release});
-          },
           [&](const TimecodeReport& report) { timecode_.receive_report(origin.node, report); },
           [&](const OutputReport& report) { outputs_ = report; },
           [&](const SinkCommandReply& reply) {

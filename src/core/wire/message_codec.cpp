@@ -57,9 +57,10 @@ CUELOCK_SCHEMA(TimecodeReport, reading, frame_start)
 CUELOCK_SCHEMA(Round, term, counter)
 CUELOCK_SCHEMA(ReleaseRequest, leader, round, sink_incarnation, reschedule_index, limit,
                decided_index, out_of_service, healthy_voters, sequence, logged_frame)
+CUELOCK_SCHEMA(SinkLoad, cutoff_advance, is_congested)
 CUELOCK_SCHEMA(ReleaseReport, round, sink_incarnation, clock_era, presenting, release, outcome,
                dark_surfaces, is_release_unknown, sequence, presented_time, presented_release,
-               request_sequence)
+               request_sequence, load)
 CUELOCK_SCHEMA(SurfaceStatus, epoch, takeover_frame, on_air, standby, dark, content_differs,
                blocks_cues, drained)
 CUELOCK_SCHEMA(SinkStatus, release, term, presenting, frame_log_failing, surfaces, sent_at, mute,
@@ -68,14 +69,15 @@ CUELOCK_SCHEMA(SinkCommand, verb, player, writes, sequence, max_release_index, p
 CUELOCK_SCHEMA(SinkCommandReply, sender, sequence, refusal)
 CUELOCK_SCHEMA(RegisterUpdate, writes)
 // The entries come first, so that retransmissions share a prefix; see FragmentAssembler.
-CUELOCK_SCHEMA(FeedUpdate, slice, projection, target, release, continued)
-CUELOCK_SCHEMA(RelayedRelease, release, players)
+CUELOCK_SCHEMA(FeedUpdate, slice, projection, target, release, continued, report_request, sent_at,
+               defers_holds)
 CUELOCK_SCHEMA(FetchRequest, positions, recovery_forced)
 CUELOCK_SCHEMA(FrameRecord, show_frame, epoch, cue_sequence, history_hash, content_hash,
                is_sink_silent)
 CUELOCK_SCHEMA(SurfaceOutput, surface, record)
 CUELOCK_SCHEMA(OutputReport, outputs)
-CUELOCK_SCHEMA(PlayerReport, held, release, rendered_frame)
+CUELOCK_SCHEMA(UpdateEcho, sent_at, received_at, answered_at)
+CUELOCK_SCHEMA(PlayerReport, held, release, rendered_frame, record, echo, round_trip)
 CUELOCK_SCHEMA(Fence, epoch, holder)
 CUELOCK_SCHEMA(FenceUpdate, fence)
 CUELOCK_SCHEMA(RecordRequest, frame)

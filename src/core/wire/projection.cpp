@@ -3,6 +3,7 @@
 #include <protozero/buffer_string.hpp>
 #include <protozero/varint.hpp>
 
+#include "model/hold_rule.h"
 #include "wire/operation_codec.h"
 
 namespace cuelock {
@@ -12,8 +13,6 @@ namespace {
 /// and frame of the following entries. The others are an entry, followed by that many bytes.
 enum ItemType : std::uint8_t { kTerm, kFrame, kCue, kUntimedEntry, kTimedEntry, kItemTypeCount };
 
-/// A message is lost with any of its datagrams.
-constexpr std::size_t kMaxProjectionBytes = 16 * kDatagramPayloadBudget;
 /// Bounds the time for which a node projects before it reads its sockets again.
 constexpr std::int64_t kMaxEntryCount = 2048;
 
@@ -73,20 +72,37 @@ std::string project_actions(std::span<const Action> actions, SurfaceId surface) 
   return payload;
 }
 
-LogProjector::LogProjector(const Rig& rig, const Log& log, LogIndex after, LogIndex last)
+LogProjector::LogProjector(const Rig& rig, const Log& log, LogIndex after, LogIndex last,
+                           std::size_t max_bytes)
     : all_surfaces_(rig.get_all_surfaces()),
+      max_bytes_(max_bytes),
       previous_(log.get_position(after)),
       last_(previous_),
       extra_bytes_(rig.surfaces.size()) {
-  last = std::min(last, after + kMaxEntryCount);
-  partial_cues_.reserve(last - after);
-  partial_surfaces_.reserve(last - after);
-  actions_.reserve(2 * (last - after));
-  while (last_.index < last && common_.size() + max_extra_bytes_ < kMaxProjectionBytes) {
-    const auto& entry = log.get_entry(++last_.index);
-    if (std::exchange(last_.term, entry.term) != entry.term || common_.empty())
-      append_item(common_, kTerm, entry.term.value);
+  const auto count = std::min(last - after, kMaxEntryCount);
+  partial_cues_.reserve(count);
+  partial_surfaces_.reserve(count);
+  actions_.reserve(2 * count);
+  add_entries(log, last);
+}
+
+void LogProjector::add_entries(const Log& log, LogIndex last) {
+  last = std::min(last, previous_.index + kMaxEntryCount);
+  while (!is_full_ && last_.index < last) {
+    const auto common_size = common_.size();
+    const auto partial_count = partial_cues_.size();
+    const auto max_extra_bytes = max_extra_bytes_;
+    const auto& entry = log.get_entry(last_.index + 1);
+    if (last_.term != entry.term || common_.empty()) append_item(common_, kTerm, entry.term.value);
     add_entry(entry);
+    is_full_ = get_max_size() > max_bytes_;
+    if (is_full_ && last_ != previous_) {
+      common_.resize(common_size);
+      partial_cues_.resize(partial_count);
+      max_extra_bytes_ = max_extra_bytes;
+    } else {
+      last_ = {entry.term, last_.index + 1};
+    }
   }
 }
 
@@ -102,6 +118,12 @@ void LogProjector::add_entry(const LogEntry& entry) {
   }
   const auto operation = decode_entry(entry);
   const auto* stamped = std::get_if<StampedRequest>(&operation);
+  if (entry.timed) {
+    // A Reschedule gives earlier cues other frames, for which they must be held again.
+    hold_surfaces_ = stamped != nullptr
+                          ? hold_surfaces_ | find_hold_surfaces(*stamped, all_surfaces_)
+                          : all_surfaces_;
+  }
   if (const auto* cue = stamped != nullptr ? stamped->get_plain_cue() : nullptr) {
     select_frame(stamped->assigned_frame);
     add_cue(cue->actions);

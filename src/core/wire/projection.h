@@ -14,9 +14,21 @@ namespace cuelock {
 /// copy of what all surfaces share, with the cues replaced that have more actions for this one.
 class LogProjector {
  public:
-  /// Takes as many of the entries in (`after`, `last`] as fit one message. Entries that are already
-  /// projected are passed on unchanged.
-  LogProjector(const Rig& rig, const Log& log, LogIndex after, LogIndex last);
+  /// A message is lost with any of its datagrams.
+  static constexpr std::size_t kMaxMessageBytes = 16 * kDatagramPayloadBudget;
+
+  /// Takes the first entry in (`after`, `last`], and as many more as keep every projection within
+  /// `max_bytes`. Entries that are already projected are passed on unchanged.
+  LogProjector(const Rig& rig, const Log& log, LogIndex after, LogIndex last,
+               std::size_t max_bytes = kMaxMessageBytes);
+
+  /// Continues up to `last`. Requires that `log` still has `get_last()`.
+  void add_entries(const Log& log, LogIndex last);
+
+  /// An upper bound for the size of a projection.
+  [[nodiscard]] std::size_t get_max_size() const { return common_.size() + max_extra_bytes_; }
+  /// The surfaces whose hold the release of these entries may need.
+  [[nodiscard]] const SurfaceSet& get_hold_surfaces() const { return hold_surfaces_; }
 
   [[nodiscard]] LogPosition get_previous() const { return previous_; }
   [[nodiscard]] LogPosition get_last() const { return last_; }
@@ -40,6 +52,9 @@ class LogProjector {
   void select_frame(ShowFrame frame);
 
   SurfaceSet all_surfaces_;
+  std::size_t max_bytes_;
+  bool is_full_ = false;
+  SurfaceSet hold_surfaces_;
   LogPosition previous_;
   LogPosition last_;
   ShowFrame frame_;

@@ -35,11 +35,19 @@ TEST_F(RegressionTest, DeposedLeaderWithAShortConflictingSuffixCatchesUp) {
 
 TEST_F(RegressionTest, BackoffAfterManyMissedCutoffsDoesNotOutlastTheFault) {
   start_cluster();
-  drop_messages(players_, {sink_}, is_message<PlayerReport>, 5s);
+  // No offer reaches the sink, while the players stay on air.
+  drop_messages(
+      voters_, {sink_},
+      [](const Message& message) {
+        const auto* request = std::get_if<ReleaseRequest>(&message);
+        return request != nullptr && request->limit != LogPosition();
+      },
+      5s);
   auto cue = make_cue();
   cue.max_delay_frames = 1000;
   cluster_->submit_request(get_leader(), cue);
   advance_time(5s + kRecoveryTimeout);
+  ASSERT_GT(simulation_->get_coverage().event_counts.at("cutoff_missed"), 8);
   EXPECT_THAT(send_request(make_cue()), is_on_time());
 }
 

@@ -3,25 +3,37 @@
 #include <gtest/gtest.h>
 
 #include "support/core_fixtures.h"
+#include "wire/operation_codec.h"
 
 namespace cuelock::fixtures {
 namespace {
 
-/// Entry 1 is the round's Reschedule. Entries 2 and 3 are cues for surface 0.
+/// Entry 1 is the round's Reschedule. Entries 2 and 3 play on surface 0, which is ready.
 struct ReleaseRuleTest : testing::Test {
   Rig rig = make_rig();
-  NodeContext context{rig, rig.get_sink(), Incarnation(7)};
-  Log log = make_log({1, 1, 1});
-  std::vector<TimedRequest> unreleased{
-      make_timed_request(make_position(1, 2), make_stamped_cue("a", 50)),
-      make_timed_request(make_position(1, 3), make_stamped_cue("b", 10))};
-  ReleaseRequest request{.sink_incarnation = Incarnation(7),
-                         .reschedule_index = LogIndex(1),
-                         .limit = make_position(1, 3)};
+  NodeContext context{rig, rig.get_arbiter(), Incarnation(7)};
+  Log log;
+  std::vector<TimedRequest> unreleased;
+  ReleaseRequest request{.sink_incarnation = Incarnation(7), .reschedule_index = LogIndex(1)};
   PlayerTable players{context};
   SurfaceSet dark_surfaces;
+  SurfaceSet ready_surfaces{SurfaceId(0)};
+  bool is_presenting = true;
   ShowTime now = rig.get_cutoff(ShowFrame(10)) - 1ns;
 
+  ReleaseRuleTest() {
+    log.append_entry(encode_entry(Term(1), Reschedule{}));
+    add_cue(ActionType::kPlay, 50);
+    add_cue(ActionType::kPlay, 10);
+  }
+
+  void add_cue(ActionType type, std::int64_t frame = 50) {
+    auto stamped = make_stamped_cue("cue", frame);
+    std::get<Cue>(stamped.request.command).actions.front().type = type;
+    log.append_entry(encode_entry(Term(1), stamped));
+    request.limit = log.get_last_position();
+    unreleased.push_back(make_timed_request(request.limit, stamped));
+  }
   void hold_entries(int surface, LogPosition held, bool ready = true) {
     const Origin origin{rig.get_player(SurfaceId(surface), 0), Incarnation(surface + 1)};
     players.observe_record(origin, ready);
@@ -31,11 +43,21 @@ struct ReleaseRuleTest : testing::Test {
     hold_entries(0, request.limit);
     hold_entries(1, request.limit);
   }
-  [[nodiscard]] std::int64_t find_release_index() const {
-    return find_releasable_position({rig, context.incarnation, now, request, log, LogIndex(),
-                                     unreleased, players, dark_surfaces})
-        .value_or(LogPosition())
-        .index.value;
+  ReleaseDecision make_decision() {
+    const FeedFollower feed(context, log);
+    UnheldEntries unheld_entries(rig, feed);
+    return decide_release(
+        {rig,
+         context.incarnation,
+         now,
+         request,
+         log,
+         LogIndex(),
+         unreleased,
+         {players, is_presenting ? &unheld_entries : nullptr, dark_surfaces, ready_surfaces}});
+  }
+  std::int64_t find_release_index() {
+    return make_decision().position.value_or(LogPosition()).index.value;
   }
 };
 
@@ -54,7 +76,8 @@ TEST_F(ReleaseRuleTest, IgnoresARequestForAnotherIncarnation) {
   EXPECT_EQ(find_release_index(), 0);
 }
 
-TEST_F(ReleaseRuleTest, WaitsForAReadyPlayerOfAnUnaddressedSurfaceUnlessItIsDark) {
+TEST_F(ReleaseRuleTest, StartingSinkWaitsForAReadyPlayerOfAnUnaddressedSurfaceUnlessItIsDark) {
+  is_presenting = false;
   hold_entries(0, request.limit);
   hold_entries(1, request.limit, false);
   EXPECT_EQ(find_release_index(), 0);
@@ -67,6 +90,66 @@ TEST_F(ReleaseRuleTest, AddressedDarkSurfaceMustHoldTheEntriesOfThisTerm) {
   hold_entries(1, request.limit);
   dark_surfaces.insert(SurfaceId(0));
   EXPECT_EQ(find_release_index(), 1);
+}
+
+TEST_F(ReleaseRuleTest, SkipsAnUnaddressedSurfaceOnlyWhileItLacksAtMostOneDatagram) {
+  hold_entries(0, request.limit);
+  EXPECT_EQ(find_release_index(), 0) << "the position of surface 1 is unknown";
+  hold_entries(1, {});
+  EXPECT_EQ(find_release_index(), 3);
+
+  for (int count = 0; count < 1000; ++count) add_cue(ActionType::kStop);
+  hold_entries(0, request.limit);
+  const auto decision = make_decision();
+  const LogProjector projector(rig, log, LogIndex(), decision.position.value().index);
+  EXPECT_LE(projector.get_max_size(), kDatagramPayloadBudget);
+  EXPECT_GT(projector.get_max_size(), kDatagramPayloadBudget - 8);
+  EXPECT_EQ(decision.blocking_surfaces, SurfaceSet{SurfaceId(1)});
+}
+
+TEST_F(ReleaseRuleTest, AddressedSurfaceMustHoldEachCueThatNeedsMedia) {
+  add_cue(ActionType::kFade);
+  hold_entries(0, make_position(1, 2));
+  hold_entries(1, request.limit);
+  const auto decision = make_decision();
+  EXPECT_EQ(decision.position, make_position(1, 2));
+  EXPECT_EQ(decision.blocked_frame, ShowFrame(10));
+  EXPECT_EQ(decision.blocking_surfaces, SurfaceSet{SurfaceId(0)});
+}
+
+TEST_F(ReleaseRuleTest, SkipsTheHoldOfAFadeOnlyOnAReadySurface) {
+  hold_everywhere();
+  add_cue(ActionType::kFade);
+  hold_entries(1, request.limit);
+  EXPECT_EQ(find_release_index(), 4);
+  ready_surfaces = {};
+  EXPECT_EQ(find_release_index(), 3);
+}
+
+TEST_F(ReleaseRuleTest, SomePlayerMustHoldTheRelease) {
+  hold_everywhere();
+  add_cue(ActionType::kFade);
+  EXPECT_EQ(find_release_index(), 3);
+}
+
+TEST_F(ReleaseRuleTest, RescheduledCueMustBeHeldAgain) {
+  hold_everywhere();
+  log.append_entry(encode_entry(Term(1), Reschedule{}));
+  request.limit = log.get_last_position();
+  request.reschedule_index = unreleased.back().stamp_index = request.limit.index;
+  hold_entries(1, request.limit);
+  EXPECT_EQ(find_release_index(), 0);
+  hold_entries(0, request.limit);
+  EXPECT_EQ(find_release_index(), 4);
+}
+
+TEST_F(ReleaseRuleTest, EntriesForAPlayerStartAtItsReleaseIfItsHoldIsOfAnEarlierTerm) {
+  const FeedFollower feed(context, log);
+  UnheldEntries unheld_entries(rig, feed);
+  const PlayerTable::Process process{.held = make_position(1, 2), .release = make_position(1, 1)};
+  EXPECT_EQ(unheld_entries.find_projector(process, request.limit)->get_previous(), process.held);
+  EXPECT_EQ(unheld_entries.find_projector(process, make_position(3, 3))->get_previous(),
+            process.release);
 }
 
 }  // namespace

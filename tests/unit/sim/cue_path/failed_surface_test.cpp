@@ -20,9 +20,7 @@ class FailedSurfaceTest : public ShowScenario {
 
 TEST_F(FailedSurfaceTest, SurfaceThatReceivesNothingBlocksOnlyItsOwnCues) {
   drop_incoming_messages(kSurface0, 1s);
-  const auto first = send_request(make_cue({{kSurface1}}));
-  EXPECT_THAT(first, is_acknowledged());
-  EXPECT_LE(first.assigned_frame - first.requested_frame, 15);
+  EXPECT_THAT(send_request(make_cue({{kSurface0}})), is_refused(RefusalReason::kSurfaceDark));
   EXPECT_TRUE(get_surface_status(kSurface0).blocks_cues);
   EXPECT_FALSE(get_surface_status(kSurface1).dark);
   advance_time(300ms);
@@ -32,6 +30,13 @@ TEST_F(FailedSurfaceTest, SurfaceThatReceivesNothingBlocksOnlyItsOwnCues) {
   EXPECT_THAT(refusal.failed_surfaces, ElementsAre(kSurface0));
   advance_time(1s);
   EXPECT_THAT(send_request(make_cue()), is_on_time());
+}
+
+TEST_F(FailedSurfaceTest, SurfaceThatReceivesNothingDelaysNoCueOfAnother) {
+  drop_incoming_messages(kSurface0, 1s);
+  EXPECT_THAT(send_request(make_cue({{kSurface1}})), is_on_time());
+  advance_until([&] { return get_surface_status(kSurface0).dark; }, 200ms);
+  EXPECT_FALSE(get_surface_status(kSurface1).dark);
 }
 
 TEST_F(FailedSurfaceTest, PanicSkipsASurfaceThatBecomesDarkAfterItsStamp) {

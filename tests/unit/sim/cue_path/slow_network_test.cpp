@@ -1,8 +1,6 @@
 // An arena rig on separate machines. CUELOCK_LOAD_SCALE multiplies the duration of each load, and
 // CUELOCK_LOAD_SEED replaces the seed.
 
-#include <gtest/gtest-spi.h>
-
 #include <cstdlib>
 
 #include "sim/open_loop_load.h"
@@ -38,7 +36,7 @@ std::string list_missed_targets(const LoadResult& result, const LoadTargets& tar
   return names;
 }
 
-class KnownBugSlowNetworkTest : public Scenario {
+class SlowNetworkTest : public Scenario {
  protected:
   void start_load(Duration duration, const NetworkProfile& profile = kSlowNetwork,
                   const SurfaceSet& excluded_surfaces = {}) {
@@ -52,37 +50,32 @@ class KnownBugSlowNetworkTest : public Scenario {
     const auto result = load_->run_load();
     fmt::print("{}: {}\n", testing::UnitTest::GetInstance()->current_test_info()->name(),
                format_load_result(result));
-    const auto missed_targets = list_missed_targets(result, targets);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missed_targets, "") << "journal/bugs/slow-network.md",
-                            "journal/bugs/slow-network.md");
+    EXPECT_EQ(list_missed_targets(result, targets), "");
   }
 
   Duration duration_{};
   std::optional<OpenLoopLoad> load_;
 };
 
-using LightLoadTest = KnownBugSlowNetworkTest;
-
-TEST_F(LightLoadTest, Stream33) {
+TEST_F(SlowNetworkTest, Stream33) {
   start_load(3s);
   load_->add_stream(33);
-  const auto result = load_->run_load();
-  EXPECT_EQ(list_missed_targets(result, {}), "") << format_load_result(result);
+  expect_targets();
 }
 
-TEST_F(KnownBugSlowNetworkTest, Stream200) {
+TEST_F(SlowNetworkTest, Stream200) {
   start_load(2s);
   load_->add_stream(200);
   expect_targets();
 }
 
-TEST_F(KnownBugSlowNetworkTest, Stream1400) {
+TEST_F(SlowNetworkTest, Stream1400) {
   start_load(1s);
   load_->add_stream(1400);
   expect_targets();
 }
 
-TEST_F(KnownBugSlowNetworkTest, Overload14000) {
+TEST_F(SlowNetworkTest, Overload14000) {
   start_load(500ms);
   load_->add_stream(14'000);
   expect_targets({.min_on_time_percent = 0,
@@ -91,19 +84,19 @@ TEST_F(KnownBugSlowNetworkTest, Overload14000) {
                   .permits_takeovers = true});
 }
 
-TEST_F(KnownBugSlowNetworkTest, BurstsAsArrays) {
+TEST_F(SlowNetworkTest, BurstsAsArrays) {
   start_load(2s);
   load_->add_bursts(200, 200ms, 0ms);
   expect_targets();
 }
 
-TEST_F(KnownBugSlowNetworkTest, BurstsAsSeparateRequests) {
+TEST_F(SlowNetworkTest, BurstsAsSeparateRequests) {
   start_load(2s);
   load_->add_bursts(200, 200ms, 4ms);
   expect_targets();
 }
 
-TEST_F(KnownBugSlowNetworkTest, DoublePacketCost) {
+TEST_F(SlowNetworkTest, DoublePacketCost) {
   auto profile = kSlowNetwork;
   profile.packet_cost = 40us;
   start_load(1s, profile);
@@ -111,7 +104,7 @@ TEST_F(KnownBugSlowNetworkTest, DoublePacketCost) {
   expect_targets({.min_on_time_percent = 0, .permits_refusals = true, .permits_takeovers = true});
 }
 
-TEST_F(KnownBugSlowNetworkTest, OnePercentLoss) {
+TEST_F(SlowNetworkTest, OnePercentLoss) {
   start_load(2s);
   cluster_->get_network().add_fault(nodes_, nodes_, {.loss_percent = 1});
   load_->add_stream(200);
@@ -119,7 +112,7 @@ TEST_F(KnownBugSlowNetworkTest, OnePercentLoss) {
   expect_targets({.min_on_time_percent = 99, .permits_takeovers = true});
 }
 
-TEST_F(KnownBugSlowNetworkTest, StalledSurfaceDelaysNoOther) {
+TEST_F(SlowNetworkTest, StalledSurfaceDelaysNoOther) {
   start_load(2s, kSlowNetwork, {{kSurface0}});
   for (Duration delay{}; delay < duration_; delay += 100ms) {
     cluster_->get_scheduler().schedule_task(delay, [this] {

@@ -1,0 +1,83 @@
+#pragma once
+
+#include "model/devices.h"
+#include "sink/hold_monitor.h"
+#include "sink/miss_tracker.h"
+#include "sink/output_stage.h"
+#include "sink/release_publisher.h"
+#include "sink/sink_log.h"
+
+namespace cuelock {
+
+/// The sink's side towards its players: it collects their records and holds, tells them the release
+/// and presents one record per surface and tick.
+///
+/// After a start it needs, in this order, the time, a release that it can trust together with the
+/// entries up to it, and a short warm-up in which the players learn the new fences.
+class Presenter {
+ public:
+  Presenter(NodeContext& context, SinkLog& log, ReferenceClock& clock, LoadMonitor& load,
+            TickRecorder& recorder)
+      : context_(context), log_(log), clock_(clock), load_(load), recorder_(recorder) {}
+
+  void receive_report(const Origin& origin, const PlayerReport& report);
+  /// Called when the clock starts or skips. The next four require a running clock.
+  void start_ticks();
+  /// Returns whether any was due.
+  bool close_due_ticks(const SurfaceSet& out_of_service);
+  /// Called just before the release advances to `position`.
+  void prepare_release(LogPosition position);
+  /// Sends the release, the requests for the holds that `decision` awaits, and repairs.
+  void update_players(const ReleaseDecision& decision);
+  [[nodiscard]] ShowFrame get_frame_at(LocalTime time) const;
+
+  [[nodiscard]] bool is_presenting() const { return log_.is_presented; }
+  /// The next tick to close. It advances whenever the clock runs, also before presentation starts.
+  [[nodiscard]] ShowFrame get_open_tick() const { return open_tick_; }
+  [[nodiscard]] SurfaceInputs get_surface_inputs();
+  [[nodiscard]] SurfaceSet get_dark_surfaces() const;
+  [[nodiscard]] std::vector<SurfaceStatus> get_surface_statuses() const;
+  [[nodiscard]] OutputReport make_output_report() const { return outputs_.make_report(); }
+  [[nodiscard]] const RecentMisses& get_recent_misses() const {
+    return misses_.get_recent_misses();
+  }
+  [[nodiscard]] std::vector<CueMiss> take_new_misses() { return misses_.take_new_misses(); }
+  [[nodiscard]] const SinkLoad& get_load() const { return load_.get_load(); }
+  [[nodiscard]] Switcher& get_switcher() { return switcher_; }
+
+ private:
+  [[nodiscard]] bool is_warm_up_over();
+  /// Returns the surfaces that were not blank.
+  SurfaceSet present_tick(Duration lateness, const SurfaceSet& out_of_service);
+  void check_executions(const SurfaceSet& presented, const SurfaceSet& out_of_service);
+  void repair_losses();
+  [[nodiscard]] LocalTime get_tick_deadline() const;
+
+  NodeContext& context_;
+  SinkLog& log_;
+  ReferenceClock& clock_;
+  LoadMonitor& load_;
+  TickRecorder& recorder_;
+  Switcher switcher_{context_, log_.store.get_registers()};
+  PlayerTable players_{context_};
+  HoldMonitor holds_{context_, players_};
+  /// Used until presentation starts. It also finds players that are merely late, so it is no alarm.
+  HoldMonitor startup_holds_{context_, players_};
+  MissTracker misses_{context_, log_.store, log_.confirmations};
+  UnheldEntries unheld_entries_{context_.rig, log_.feed};
+  ReleasePublisher release_publisher_{context_,  clock_,          players_,
+                                      switcher_, unheld_entries_, load_};
+  OutputStage outputs_{context_.rig};
+
+  ShowFrame open_tick_;
+  LocalTime tick_start_time_;
+  LocalTime record_time_ = kDistantPast;
+  LocalTime warm_up_start_ = kDistantFuture;
+  std::size_t repair_count_ = 0;
+  /// The end of the log a tick ago. If it has not moved, the sink is idle.
+  LogIndex idle_index_;
+  bool is_repair_due_ = false;
+  LocalTime repair_time_ = kDistantPast;
+};
+
+}  // namespace cuelock
