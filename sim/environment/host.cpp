@@ -202,7 +202,7 @@ void Host::deliver_inputs() {
         if (context.hosts.is_replaced(sender, incarnation)) continue;
         node->receive_message({sender, incarnation, clock_.to_local_time(arrival), delivery},
                               *message);
-        output_.deliveries.push_back({sender, incarnation, std::move(message)});
+        output_.deliveries.push_back({sender, incarnation, std::move(message), delivery});
       }
       socket = socket.subspan(batch.size());
     }
