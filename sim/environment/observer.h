@@ -7,7 +7,7 @@
 #include <stdexcept>
 #include <string_view>
 
-#include "model/message.h"
+#include "model/node.h"
 #include "sim/environment/scheduler.h"
 
 namespace cuelock::sim {
