@@ -46,9 +46,15 @@ TEST_F(SinkCopyTest, HungDiskOfTheSinkBlocksNoAcknowledgement) {
 using KnownBugSinkCopyTest = SinkCopyTest;
 
 TEST_F(KnownBugSinkCopyTest, AcknowledgedCueSurvivesEveryVotersDiskIfTheSinksDiskIsSlow) {
-  get_disk(sink_).delay_syncs(5s, 5s, 100ms);
-  ASSERT_THAT(send_request(make_cue()), is_acknowledged());
+  auto& disk = get_disk(sink_);
+  const auto previous_log = disk.read_log();
+  disk.delay_syncs(5s, 5s, 100ms);
+  const auto reply = send_request(make_cue());
+  ASSERT_THAT(reply, is_acknowledged());
+  const bool is_synced = disk.get_synced_log().log.get_last_index() >= reply.log_index;
   cut_power(nodes_);
+  // A power loss keeps an unsynced write at random.
+  if (!is_synced) disk.replace_content(previous_log);
   erase_disks(voters_);
   start_nodes(nodes_);
   advance_time(3s);
