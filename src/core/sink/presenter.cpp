@@ -36,6 +36,7 @@ void Presenter::receive_report(const Origin& origin, const PlayerReport& report)
     if (usable) first_frame = report.record->show_frame;
   }
   log_.feed.get_fetcher().announce_position(origin.node, report.release);
+  release_publisher_.observe_player_release(report.release);
   if (players_.observe_report(origin, report, round_trip) && is_presenting() &&
       log_.entries.contains(report.release)) {
     log_.confirmations.confirm_adoption(context_.rig.get_surface(origin.node), report.release.index,

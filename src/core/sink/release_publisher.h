@@ -20,6 +20,10 @@ class ReleasePublisher {
 
   /// `surfaces` must confirm a cue of `release`, at `frame`. Precedes the `poll` with that release.
   void observe_released_cue(LogPosition release, ShowFrame frame, const SurfaceSet& surfaces);
+  /// A player has reported `release`. It may have been disconnected at the last announcement.
+  void observe_player_release(LogPosition release) {
+    if (release < release_) is_announcement_needed_ = true;
+  }
   /// `limit` is the position that the players should hold.
   void poll(LogPosition limit, LogPosition release, const ReleaseDecision& decision,
             const SurfaceSet& unconfirmed_surfaces);

@@ -42,6 +42,32 @@ TEST_F(AnnouncementTest, CarriesTheEntriesOfASurfaceThatNoVoterReaches) {
   EXPECT_EQ(verdict_counts_[Verdict::kMismatch], 0);
 }
 
+TEST_F(AnnouncementTest, ReachesASurfaceThatWasDisconnectedAtTheRelease) {
+  start_cluster();
+  isolate_nodes(list_players(kSurface0), 500ms);
+  advance_time(300ms);
+  auto cue = make_cue({{kSurface1}});
+  cue.delay_frames = 300;
+  ASSERT_THAT(send_request(cue), is_on_time());
+  advance_time(200ms + kRecoveryTimeout);
+  EXPECT_FALSE(get_surface_status(kSurface0).dark);
+  EXPECT_THAT(send_request(make_cue()), is_on_time());
+}
+
+TEST_F(AnnouncementTest, StandbyThatWasDisconnectedAtTheReleaseLoadsTheMediaOfAScheduledCue) {
+  start_cluster();
+  const auto on_air = get_on_air_player(kSurface0);
+  const auto standby = cluster_->get_rig().get_partner(on_air);
+  isolate_nodes({standby}, 500ms);
+  advance_time(300ms);
+  ASSERT_THAT(send_request(make_scheduled_cue(120)), is_on_time());
+  advance_time(1s);
+  cluster_->get_host(standby).get_media().delay_loads(60ms, 60ms, 3s);
+  kill_nodes({on_air});
+  advance_time(2s);
+  EXPECT_EQ(blank_count_, 0);
+}
+
 TEST_F(AnnouncementTest, WakesAnUnaddressedPlayerOnlyNearTheCutoffOfACue) {
   start_cluster();
   const auto& rig = cluster_->get_rig();
