@@ -42,6 +42,25 @@ TEST_F(AnnouncementTest, CarriesTheEntriesOfASurfaceThatNoVoterReaches) {
   EXPECT_EQ(verdict_counts_[Verdict::kMismatch], 0);
 }
 
+TEST_F(AnnouncementTest, ReleaseWaitsWhileASurfaceLacksMoreThanOneDatagram) {
+  start_cluster();
+  ASSERT_THAT(send_request(make_cue()), is_on_time());
+  cut_links(voters_, list_players(kSurface1));
+  drop_messages(list_players(kSurface1), nodes_, is_message<FetchRequest>);
+  // No fade needs a hold, but the projection of each cue takes more than half a datagram.
+  const Action fade{.type = ActionType::kFade,
+                    .surfaces = {{kSurface1}},
+                    .opacity = kFullOpacity,
+                    .duration_frames = 1};
+  const Cue cue{std::vector(kDatagramPayloadBudget / 8, fade)};
+  std::vector<const Attempt*> attempts(20);
+  for (auto& attempt : attempts)
+    attempt = &cluster_->submit_request(get_leader(), make_request(cue));
+  for (const auto* attempt : attempts) EXPECT_THAT(wait_for_reply(*attempt), is_acknowledged());
+  advance_time(100ms);
+  EXPECT_EQ(blank_count_, 0);
+}
+
 TEST_F(AnnouncementTest, ReachesASurfaceThatWasDisconnectedAtTheRelease) {
   start_cluster();
   isolate_nodes(list_players(kSurface0), 500ms);
