@@ -30,6 +30,9 @@ struct ReleaseRuleTest : testing::Test {
   void add_cue(ActionType type, std::int64_t frame = 50) {
     auto stamped = make_stamped_cue("cue", frame);
     std::get<Cue>(stamped.request.command).actions.front().type = type;
+    append_request(stamped);
+  }
+  void append_request(const StampedRequest& stamped) {
     log.append_entry(encode_entry(Term(1), stamped));
     request.limit = log.get_last_position();
     unreleased.push_back(make_timed_request(request.limit, stamped));
@@ -124,6 +127,39 @@ TEST_F(ReleaseRuleTest, SkipsTheHoldOfAFadeOnlyOnAReadySurface) {
   EXPECT_EQ(find_release_index(), 4);
   ready_surfaces = {};
   EXPECT_EQ(find_release_index(), 3);
+}
+
+TEST_F(ReleaseRuleTest, SkipsTheHoldOfOnlyTheActionsThatNeedNoMedia) {
+  using enum ActionType;
+  for (const auto type : {kPlay, kStop, kPause, kResume, kSeek, kFade, kLevel}) {
+    hold_everywhere();
+    add_cue(type);
+    hold_entries(1, request.limit);
+    const bool needs_media = type == kPlay || type == kResume || type == kSeek;
+    EXPECT_EQ(find_release_index(), request.limit.index.value - (needs_media ? 1 : 0))
+        << "action type " << static_cast<int>(type);
+  }
+}
+
+TEST_F(ReleaseRuleTest, DarkOrOutOfServiceSurfaceMustHoldAFadeThatAddressesIt) {
+  hold_everywhere();
+  add_cue(ActionType::kFade);
+  hold_entries(1, request.limit);
+  dark_surfaces.insert(SurfaceId(0));
+  EXPECT_EQ(find_release_index(), 3);
+  request.out_of_service = std::exchange(dark_surfaces, {});
+  EXPECT_EQ(find_release_index(), 3);
+}
+
+TEST_F(ReleaseRuleTest, UnaddressedSurfaceMustHoldACueThatAffectsAFollow) {
+  hold_everywhere();
+  auto stamped = make_stamped_cue("cue", 50);
+  stamped.affects_follows = true;
+  append_request(stamped);
+  hold_entries(0, request.limit);
+  EXPECT_EQ(find_release_index(), 3);
+  hold_entries(1, request.limit);
+  EXPECT_EQ(find_release_index(), 4);
 }
 
 TEST_F(ReleaseRuleTest, SomePlayerMustHoldTheRelease) {
