@@ -73,7 +73,7 @@ def test_phases_are_ordered_despite_clock_offsets(cluster_directory):
     # Each node's estimate of the show time has an error.
     assert all(earlier < later + 1 for earlier, later in zip([0, *medians], medians)), output
     table = run_cuelock("bench", "--phases-from", cluster_directory / "single_cue").stdout
-    assert "FrameRecord" in table and table in output
+    assert "PlayerReport" in table and table in output
 
 
 def test_sustained_rate_sends_rate_times_duration(cluster_directory, media_parent):
