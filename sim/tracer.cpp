@@ -158,10 +158,12 @@ std::string format_message(const FetchRequest& request) {
 }
 
 std::string format_message(const PlayerReport& report) {
-  auto text = fmt::format("PlayerReport held={} release={} rendered={}", format_position(report.held),
-                     format_position(report.release), report.rendered_frame.value);
+  auto text =
+      fmt::format("PlayerReport held={} release={} rendered={}", format_position(report.held),
+                  format_position(report.release), report.rendered_frame.value);
   if (const auto& record = report.record) {
-    text += fmt::format(" record={} epoch={} cue_sequence={}", record->show_frame.value, record->epoch.value, record->cue_sequence);
+    text += fmt::format(" record={} epoch={} cue_sequence={}", record->show_frame.value,
+                        record->epoch.value, record->cue_sequence);
   }
   return text;
 }

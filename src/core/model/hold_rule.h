@@ -7,9 +7,10 @@
 
 namespace cuelock {
 
-/// The surfaces that must hold `stamped` before its release, mainly because they may need new media.
+/// The surfaces that must hold `stamped` before its release, mainly because they may need new
+/// media.
 [[nodiscard]] SurfaceSet find_hold_surfaces(const StampedRequest& stamped,
-                                             const SurfaceSet& all_surfaces);
+                                            const SurfaceSet& all_surfaces);
 
 /// A player that has used up its message budget reports its holds for `frame` at this time. An
 /// immediate cue for that frame has arrived by then, and the report still precedes the cutoff.

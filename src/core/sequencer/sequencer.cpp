@@ -99,7 +99,8 @@ void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters,
   observe_health(healthy_voters);
   outage_starts_ = outage_starts;
   if (!is_accepting() && !is_starting()) batcher_.clear();
-  if (is_accepting() && batcher_.is_batch_due(coordinator_.get_release_index(), *clock_.get_estimate())) {
+  if (is_accepting() &&
+      batcher_.is_batch_due(coordinator_.get_release_index(), *clock_.get_estimate())) {
     const auto inputs = get_stamp_inputs();
     batcher_.take_batch([&](const auto& requests) { return stamp_requests(requests, inputs); });
   }

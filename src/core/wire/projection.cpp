@@ -121,8 +121,8 @@ void LogProjector::add_entry(const LogEntry& entry) {
   if (entry.timed) {
     // A Reschedule gives earlier cues other frames, for which they must be held again.
     hold_surfaces_ = stamped != nullptr
-                          ? hold_surfaces_ | find_hold_surfaces(*stamped, all_surfaces_)
-                          : all_surfaces_;
+                         ? hold_surfaces_ | find_hold_surfaces(*stamped, all_surfaces_)
+                         : all_surfaces_;
   }
   if (const auto* cue = stamped != nullptr ? stamped->get_plain_cue() : nullptr) {
     select_frame(stamped->assigned_frame);
