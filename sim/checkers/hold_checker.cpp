@@ -7,25 +7,13 @@
 namespace cuelock::sim {
 namespace {
 
-bool starts_media(const std::vector<Action>& actions, SurfaceId surface) {
-  return std::ranges::any_of(actions, [&](const Action& action) {
-    return action.surfaces.contains(surface) &&
-           (action.type == ActionType::kPlay || action.type == ActionType::kSeek);
-  });
-}
-
-bool needs_media(const StampedRequest& stamped, SurfaceId surface) {
-  if (const auto* cue = std::get_if<Cue>(&stamped.request.command))
-    return starts_media(cue->actions, surface);
-  if (!stamped.resolution) return true;
-  return std::ranges::any_of(stamped.resolution->operations, [&](const auto& operation) {
-    return std::ranges::any_of(
-               operation.layers,
-               [&](const auto& layer) { return layer.surfaces.contains(surface); }) ||
-           std::ranges::any_of(operation.steps, [&](const Step& step) {
-             return starts_media(step.actions, surface);
-           });
-  });
+bool needs_hold(const StampedRequest& stamped, SurfaceId surface) {
+  const auto* cue = stamped.get_plain_cue();
+  return cue == nullptr || std::ranges::any_of(cue->actions, [&](const Action& action) {
+           using enum ActionType;
+           return action.surfaces.contains(surface) && action.type != kStop &&
+                  action.type != kPause && action.type != kFade && action.type != kLevel;
+         });
 }
 
 }  // namespace
@@ -80,7 +68,7 @@ void HoldChecker::observe_reply(const Attempt& attempt) {
   for (const auto surface : required_surfaces.to_vector()) {
     if (release != releases_.end() && release->second[surface.value] >= reply.log_index) continue;
     if (release != releases_.end() && std::ranges::max(release->second) >= reply.log_index &&
-        !needs_media(stamped, surface) && was_presented(surface, reply.log_index))
+        !needs_hold(stamped, surface) && was_presented(surface, reply.log_index))
       continue;
     // A kept entry is released without a hold. Its surface holds it by its frame, or is named.
     const auto& frames = hold_frames_[surface.value];
@@ -115,9 +103,19 @@ bool HoldChecker::is_kept(LogIndex index) const {
 }
 
 StampedRequest HoldChecker::read_request(const Attempt& attempt) const {
-  if (!std::holds_alternative<TransportCommand>(attempt.request.command)) return {attempt.request};
-  return std::get<StampedRequest>(
-      decode_entry(get_latest_log().get_entry(attempt.reply->log_index)));
+  const auto& log = get_latest_log();
+  const auto index = attempt.reply->log_index;
+  if (std::holds_alternative<TransportCommand>(attempt.request.command))
+    return std::get<StampedRequest>(decode_entry(log.get_entry(index)));
+  StampedRequest stamped{attempt.request};
+  // The voters may have lost their disks since the reply was decided.
+  if (index <= log.get_last_index()) {
+    const auto operation = decode_entry(log.get_entry(index));
+    const auto* logged = std::get_if<StampedRequest>(&operation);
+    stamped.affects_follows = logged != nullptr && logged->affects_follows &&
+                              logged->request.request_id == attempt.request.request_id;
+  }
+  return stamped;
 }
 
 }  // namespace cuelock::sim

@@ -26,7 +26,7 @@ class HoldChecker final : public Observer {
   [[nodiscard]] const Log& get_latest_log() const;
   /// Whether the entry at `index` kept its frame because a lost sink may have released it.
   [[nodiscard]] bool is_kept(LogIndex index) const;
-  /// Those of a transport command are in its log entry.
+  /// Only the log entry has the surfaces of a transport command, and `affects_follows`.
   [[nodiscard]] StampedRequest read_request(const Attempt& attempt) const;
   /// Whether `surface` was presented on the last tick before the release of `index`.
   [[nodiscard]] bool was_presented(SurfaceId surface, LogIndex index) const;
