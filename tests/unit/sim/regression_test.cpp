@@ -33,6 +33,27 @@ TEST_F(RegressionTest, DeposedLeaderWithAShortConflictingSuffixCatchesUp) {
   EXPECT_LT(attempt.replied_at - attempt.sent_at, 530ms);
 }
 
+TEST_F(RegressionTest, DelayedOfferOfAnEarlierRoundDoesNotReleaseARefusedCue) {
+  start_cluster();
+  const auto match_offers = [index = get_status(get_leader()).last_index](bool of_later_round) {
+    return [=](const Message& message) {
+      const auto* request = std::get_if<ReleaseRequest>(&message);
+      return request != nullptr && request->limit.index > index &&
+             (request->reschedule_index > index) == of_later_round;
+    };
+  };
+  // Some duplicates arrive after the surface has returned, and before the cutoff of the cue.
+  cluster_->get_network().add_fault(
+      voters_, {sink_},
+      {.duplicate_percent = 100, .max_delay = 800ms, .filter = match_offers(false)}, 300ms);
+  drop_messages(voters_, {sink_}, match_offers(true), 800ms);
+  isolate_nodes(list_players(kSurface0), 300ms);
+  const auto& attempt = cluster_->submit_request(get_leader(), make_scheduled_cue(60));
+  advance_time(2s);
+  EXPECT_THAT(wait_for_reply(attempt), is_refused(RefusalReason::kSurfaceDark));
+  EXPECT_EQ(presented_record_.cue_sequence, 0);
+}
+
 TEST_F(RegressionTest, BackoffAfterManyMissedCutoffsDoesNotOutlastTheFault) {
   start_cluster();
   // No offer reaches the sink, while the players stay on air.
@@ -202,7 +223,9 @@ TEST_F(RegressionTest, ReleaseDuringWarmUpSurvivesTheSinkAndTheOnlyVoter) {
         const auto* update = std::get_if<FeedUpdate>(&message);
         return update != nullptr && update->release.index > release_index;
       },
-      [&](NodeId /*sink*/) { kill_nodes({sink_, voters_[0]}); });
+      [&](NodeId /*sink*/) {
+        kill_nodes({sink_, voters_[0]});
+      });
   advance_until([&] { return !cluster_->get_host(sink_).is_running(); }, 1s);
   const auto last_presented_frame = presented_record_.show_frame;
   start_nodes({sink_});
