@@ -45,18 +45,23 @@ TEST_F(AnnouncementTest, CarriesTheEntriesOfASurfaceThatNoVoterReaches) {
 TEST_F(AnnouncementTest, ReleaseWaitsWhileASurfaceLacksMoreThanOneDatagram) {
   start_cluster();
   ASSERT_THAT(send_request(make_cue()), is_on_time());
-  cut_links(voters_, list_players(kSurface1));
-  drop_messages(list_players(kSurface1), nodes_, is_message<FetchRequest>);
+  // Until the requested frame has passed, surface 1 gets one datagram of entries per 5 ms.
+  const auto players = list_players(kSurface1);
+  cut_links(voters_, players, 60ms);
+  drop_messages(players, nodes_, is_message<FetchRequest>, 60ms);
+  cluster_->get_network().add_fault({sink_}, players,
+                                    {.fixed_delay = 5ms, .filter = is_message<FeedUpdate>}, 60ms);
   // No fade needs a hold, but the projection of each cue takes more than half a datagram.
   const Action fade{.type = ActionType::kFade,
                     .surfaces = {{kSurface1}},
                     .opacity = kFullOpacity,
                     .duration_frames = 1};
   const Cue cue{std::vector(kDatagramPayloadBudget / 8, fade)};
-  std::vector<const Attempt*> attempts(20);
+  std::vector<const Attempt*> attempts(12);
   for (auto& attempt : attempts)
     attempt = &cluster_->submit_request(get_leader(), make_request(cue));
   for (const auto* attempt : attempts) EXPECT_THAT(wait_for_reply(*attempt), is_acknowledged());
+  EXPECT_THAT(*attempts.back()->reply, is_deferred());
   advance_time(100ms);
   EXPECT_EQ(blank_count_, 0);
 }
