@@ -95,6 +95,16 @@ TEST_F(RetryWindowChecks, ExtendsTheWindowOnlyByTheTimeThatAnEraLost) {
   expect_violations({Check::kStaleReply});
 }
 
+TEST_F(RetryWindowChecks, CountsTheTimeThatAnEraLostTowardTheAgeOfARepetition) {
+  history.attempts.pop_back();
+  append_released_cue("again", 200, kRestartTick + 1);
+  history.attempts.back().reply = Reply{ReplyStatus::kUnconfirmed};
+  restart_sink(kRetryWindow - 200ms);
+  expect_violations({Check::kRequestRanTwice});
+  restart_sink(200ms);
+  expect_violations({});
+}
+
 TEST_F(RetryWindowChecks, IgnoresAnEraThatStartsAfterTheRepeatedAnswer) {
   ticks.at(kRestartTick - 1).presented_at += 11s;
   ticks.at(kRestartTick - 1).lateness += 11s;

@@ -95,11 +95,11 @@ class ReuseChecker {
   [[nodiscard]] Duration measure_stopped_time(const LoggedRequest& first,
                                               const LoggedRequest& second) const {
     const auto find_origin = [&](const LoggedRequest& logged) {
-      const auto time = evidence_.rig.frame_rate.get_frame_start(logged.stamped.received_frame);
       auto origin = sink_clocks_.empty() ? LocalTime() : sink_clocks_.front().origin;
       // The interval of a clock ends with the first tick of the next one.
       for (std::size_t index = 1; index < sink_clocks_.size(); ++index) {
-        if (time >= ShowTime(sink_clocks_[index - 1].interval.end - sink_clocks_[index].origin))
+        const ShowTime start(sink_clocks_[index - 1].interval.end - sink_clocks_[index].origin);
+        if (logged.stamped.received_frame >= evidence_.rig.frame_rate.get_frame_at(start))
           origin = sink_clocks_[index].origin;
       }
       return origin;
