@@ -223,9 +223,7 @@ TEST_F(RegressionTest, ReleaseDuringWarmUpSurvivesTheSinkAndTheOnlyVoter) {
         const auto* update = std::get_if<FeedUpdate>(&message);
         return update != nullptr && update->release.index > release_index;
       },
-      [&](NodeId /*sink*/) {
-        kill_nodes({sink_, voters_[0]});
-      });
+      [&](NodeId /*sink*/) { kill_nodes({sink_, voters_[0]}); });
   advance_until([&] { return !cluster_->get_host(sink_).is_running(); }, 1s);
   const auto last_presented_frame = presented_record_.show_frame;
   start_nodes({sink_});
