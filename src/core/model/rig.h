@@ -71,7 +71,6 @@ struct Rig {
   }
   /// The node named "sink", which every rig has.
   [[nodiscard]] NodeId get_first_sink() const { return NodeId(voter_count); }
-  [[nodiscard]] NodeId get_sink() const { return get_first_sink(); }
   /// The sink that releases entries and is the source of the show clock.
   [[nodiscard]] NodeId get_arbiter() const { return get_first_sink(); }
   /// The stored key of the mute in OutputRegisters, whose other keys are players.

@@ -30,7 +30,7 @@ void SinkLink::send_request(ReleaseRequest request, bool awaiting_report) {
   if (send_times_.size() > kMaxSendTimeCount) send_times_.pop_front();
   unanswered_since_ = std::min(unanswered_since_, context_.now);
 
-  std::vector<NodeId> destinations{context_.rig.get_sink()};
+  std::vector<NodeId> destinations{context_.rig.get_arbiter()};
   // By then a request and its copy are lost.
   if (context_.now - unanswered_since_ >= std::max(2 * get_timeout(), kMinRelayDelay)) {
     if (!std::exchange(relaying_, true)) context_.record_event("release_relayed");

@@ -33,7 +33,7 @@ Voter::Voter(NodeContext& context, Disk& disk)
       snapshots_(context, log_),
       server_(context, log_, snapshots_),
       media_table_(context),
-      sink_fetcher_(context, log_, {context.rig.get_sink()}) {
+      sink_fetcher_(context, log_, {context.rig.get_arbiter()}) {
   sink_status_.surfaces.resize(context.rig.surfaces.size());
   gateway_.observe_clock(clock_.get_bound());
   publish_assignments();
@@ -54,7 +54,7 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
           [&](const LevelCopyReply& reply) { level_replicator_.receive_reply(origin.node, reply); },
           [&](const ReleaseRequest& request) {
             relay_time_ = origin.arrival;
-            context_.send_message(context_.rig.get_sink(), request);
+            context_.send_message(context_.rig.get_arbiter(), request);
           },
           [&](const ReleaseReport& report) { handle_release_report(origin, report); },
           [&](const SinkStatus& status) {
@@ -96,7 +96,7 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
 
 void Voter::handle_release_report(const Origin& origin, const ReleaseReport& report) {
   // A new leader may not know yet that the assignment is committed and another sink is presenting.
-  if (state_machine_.get_state().hosts.get_latest().is_replaced(context_.rig.get_sink(),
+  if (state_machine_.get_state().hosts.get_latest().is_replaced(context_.rig.get_arbiter(),
                                                                 report.sink_incarnation)) {
     return;
   }
@@ -148,7 +148,7 @@ void Voter::adopt_released_entries(const FeedUpdate& update) {
   auto slice = update.slice;
   slice.truncate_after(update.release.index);
   raft_.adopt_released_slice(slice);
-  sink_fetcher_.observe_update(context_.rig.get_sink(), update,
+  sink_fetcher_.observe_update(context_.rig.get_arbiter(), update,
                                log_.get_last_position() != previous_last);
 }
 

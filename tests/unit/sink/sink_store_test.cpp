@@ -19,8 +19,8 @@ TEST(SinkStore, MigratesAMuteWithoutAVersion) {
     file.start_write();
     disk.complete_write();
     SinkStore store(context, disk);
-    store.merge_writes(
-        std::array{RegisterWrite{rig.get_sink(), {0, bound.era}, MuteState::kAfterRestart}});
+    store.merge_writes(std::array{
+        RegisterWrite{rig.get_mute_register(), {0, bound.era}, MuteState::kAfterRestart}});
     EXPECT_EQ(store.get_mute(), mute);
 
     // Tick 7, a countdown of 3 and the mute.
