@@ -7,6 +7,7 @@
 
 #include "config/cluster_file.h"
 #include "config/manifest_file.h"
+#include "media/extent_io.h"
 #include "system/clock.h"
 #include "system/files.h"
 #include "system/system_call.h"
@@ -26,7 +27,8 @@ struct alignas(kDiskBlockBytes) ReadBuffer {
 
 /// Returns the number of bytes read.
 std::uint64_t read_file_start(const fs::path& path) {
-  const auto file = open_file(path, O_RDONLY | O_DIRECT);
+  const auto file = open_file(path, O_RDONLY);
+  bypass_page_cache(file);
   const auto buffer = std::make_unique_for_overwrite<ReadBuffer>();
   const auto limit = std::min<std::uint64_t>(fs::file_size(path), kMaxDirectBytesPerFile);
   std::uint64_t byte_count = 0;
