@@ -1,4 +1,5 @@
 #include "benchmark/scenarios/scenario_scripts.h"
+#include "showfile/show_file.h"
 #include "system/clock.h"
 #include "system/files.h"
 
@@ -88,7 +89,9 @@ BenchmarkResult run_show_load(Benchmark& benchmark) {
   const std::string export_path = directory / "exported.toml";
   const auto export_time =
       run_show_command(directory, {"export", "--output", export_path}).elapsed_time;
-  if (read_file(export_path).value() != read_file(show_path).value()) {
+  const auto& rig = benchmark.get_rig();
+  const auto show = parse_show_file(read_file(show_path).value(), rig).value().show;
+  if (read_file(export_path).value() != format_show(show, rig, compute_revision(show, rig))) {
     benchmark.get_evidence().report_missing("an export that equals the loaded file");
   }
   const auto voter_rss_kb = read_mean_voter_rss_kb(cluster);
