@@ -15,3 +15,20 @@ because it weakened the promise. The error was then blamed on the product.
 
 **Test.** `ChaseInterruptionTest.SecondClockSkipDoesNotAddToTheLeadOfACueThatHasRun`, seen to fail without the fix. With a lead of over 3 s
 and a chase that was changed not to arm again, the checker rejected that scenario.
+
+## A run within the later skip
+
+**Found.** By the simulator, in seed 7302755, on an unmerged commit of the faster elections: cue 795 seemed to run 4.1 s early.
+
+**Symptom.** One voter, 24 fps. A power loss skips 2.78 s. The start that corrects this is released by tick 843, for frame 853. A second power loss
+skips from tick 849 to 891. The cue runs in frame 850, still in the old sequence, and not again in frame 948.
+
+**Cause.** The checker was wrong again. It subtracted only a skip that began after the run's frame. This run was decided before the second skip, and first
+presented in tick 891, 2.4 s before its timecode.
+
+**Fix.** A skip also counts as later if the leader had made the next start before it. Only its part after the run is subtracted, so the result is never
+less than the real time from the run's first tick to the trigger. The limit is still 3 s.
+
+**Rejected.** Measuring every lead from the run's first tick is simpler, but would excuse the cues at the start of one skip of over 3 s, which must run again.
+
+**Test.** `LongLeadChaseTest.ClockSkipOverTheFrameOfAReleasedStartDoesNotAddToTheLeadOfACue`, seen to fail without the fix.

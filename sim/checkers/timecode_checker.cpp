@@ -279,6 +279,23 @@ TimecodeChecker::ClockSkip TimecodeChecker::merge_skips(ShowFrame first, ShowFra
   return merged;
 }
 
+Duration TimecodeChecker::sum_later_skips(const std::string& list, const CueRun& run,
+                                          ShowFrame trigger_frame) {
+  // A sequence runs until the frame of the next start, which a later skip cannot advance.
+  const auto& frames = start_frames_[list];
+  const auto next_start = frames.upper_bound(run.start_frame);
+  const auto decided_frame =
+      next_start == frames.end() ? run.frame : std::min(run.frame, *next_start - 1);
+  const FrameRate rate = cluster_.get_rig().frame_rate;
+  Duration sum{};
+  for (const ClockSkip& skip : skips_) {
+    if (skip.previous_tick < decided_frame || trigger_frame < skip.next_tick) continue;
+    const auto remainder = rate.get_frame_start(skip.next_tick) - rate.get_frame_start(run.frame);
+    sum += std::clamp(remainder, Duration(), skip.excess);
+  }
+  return sum;
+}
+
 bool TimecodeChecker::may_repeat_after_skip(const std::string& list, const CueRun& run) {
   const auto& frames = start_frames_[list];
   const auto counts_as_jump = [&](ShowFrame start, ShowFrame next_start) {
@@ -347,8 +364,8 @@ void TimecodeChecker::check_frame(const CueList& list, const ShowCue& cue, const
   std::vector<std::int64_t> errors_us;
   bool ran_ahead = false;
   bool ran_in_chain = false;
-  for (const auto& [frame, step, follows_skip, start_frame] :
-       executions_[{list.name, cue.number}]) {
+  for (const CueRun& run : executions_[{list.name, cue.number}]) {
+    const auto& [frame, step, follows_skip, start_frame] = run;
     // ResolutionChecker has checked the offset. Its rounding depends on the day.
     const auto offset_time =
         rate.get_frame_start(ShowFrame(step->offset_frames)).time_since_epoch();
@@ -356,12 +373,7 @@ void TimecodeChecker::check_frame(const CueList& list, const ShowCue& cue, const
         sample.start +
         wrap_difference(offset_time - sample.timecode.get_elapsed_time(), sample.timecode.rate);
     const auto error = rate.get_frame_start(frame) - due_time;
-    // A skip after the run moves the frame of the trigger, but does not make the run earlier.
-    auto lead = -error;
-    for (const ClockSkip& skip : skips_) {
-      if (frame <= skip.previous_tick && skip.next_tick <= rate.get_frame_at(sample.start))
-        lead -= skip.excess;
-    }
+    const auto lead = -error - sum_later_skips(list.name, run, rate.get_frame_at(sample.start));
     if (follows_skip && lead >= 100ms && lead < kDocumentedEraLead + max_error) {
       ran_ahead = true;
       continue;

@@ -85,6 +85,10 @@ class TimecodeChecker final : public Observer {
                           const std::map<LogIndex, Show>& shows);
   /// The skips between two frames as one, with an `excess` of 0 if there is none.
   [[nodiscard]] ClockSkip merge_skips(ShowFrame first, ShowFrame last) const;
+  /// The show time between `run` and `trigger_frame` that was skipped after the log had decided
+  /// `run`. It moves the frame of the trigger, but does not make the run earlier.
+  [[nodiscard]] Duration sum_later_skips(const std::string& list, const CueRun& run,
+                                         ShowFrame trigger_frame);
   /// The conditions of journal/bugs/timecode-cue-repeats-after-long-clock-skip.md.
   [[nodiscard]] bool may_repeat_after_skip(const std::string& list, const CueRun& run);
   void check_repetitions(const CueList& list, const ShowCue& cue);

@@ -519,6 +519,42 @@ TEST_F(ChaseInterruptionTest, SecondClockSkipDoesNotAddToTheLeadOfACueThatHasRun
   EXPECT_EQ(numbers.size(), kDenseCueCount);
 }
 
+class LongLeadChaseTest : public ChaseInterruptionTest {
+ protected:
+  void SetUp() override {
+    auto rig = make_rig(3, 2);
+    rig.lead_frames = 24;
+    start_cluster(rig);
+  }
+
+  [[nodiscard]] std::int64_t count_released_starts() const {
+    const ReleasedLog log(*cluster_);
+    std::int64_t start_count = 0;
+    for (const auto& [index, logged] : log.interpreter.get_requests()) {
+      for (const auto& operation : logged.get_operations())
+        start_count += operation.anchor && operation.anchor->type == AnchorType::kStart ? 1 : 0;
+    }
+    return start_count;
+  }
+};
+
+TEST_F(LongLeadChaseTest, ClockSkipOverTheFrameOfAReleasedStartDoesNotAddToTheLeadOfACue) {
+  load_dense_song();
+  roll_from(0, 1500ms);
+  for (const auto node : nodes_) cluster_->get_host(node).step_wall_clock(600ms);
+  cut_power(nodes_);
+  start_nodes(nodes_);
+  advance_until([&] { return count_released_starts() == 2; }, 1s);
+  // The old sequence still has most of the 400 ms lead to run.
+  advance_time(50ms);
+  cut_power(nodes_);
+  start_nodes(nodes_);
+  advance_time(8s);
+  const auto numbers = compute_playback().cue_numbers;
+  EXPECT_EQ(std::set(numbers.begin(), numbers.end()).size(), kDenseCueCount);
+  EXPECT_EQ(numbers.size(), kDenseCueCount);
+}
+
 /// Sends the leader the reports of readers that TimecodeSource cannot imitate.
 class TimecodeReaderTest : public ChaseInterruptionTest {
  protected:
@@ -779,6 +815,20 @@ TEST_F(KnownBugChaseTest, ShortBackwardJumpDuringAPowerLossRepeatsTheCue) {
   cut_power(nodes_);
   source_->roll_from(make_song_position(24));
   start_nodes(nodes_);
+  advance_time(4s);
+  const auto numbers = compute_playback().cue_numbers;
+  ASSERT_THAT(numbers, testing::Contains("1"));
+  constexpr auto kJournalFile = "journal/bugs/backward-jump-hidden-by-clock-skip.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(numbers.size(), 2) << kJournalFile, kJournalFile);
+}
+
+TEST_F(KnownBugChaseTest, BackwardJumpBeforeTheFirstReadingOfAnEraRepeatsTheCue) {
+  load_list(make_song({45}));
+  roll_from(0, 3500ms);
+  kill_nodes(nodes_);
+  start_nodes(nodes_);
+  advance_until([&] { return muted_; }, 1s);
+  source_->roll_from(make_song_position(30));
   advance_time(4s);
   const auto numbers = compute_playback().cue_numbers;
   ASSERT_THAT(numbers, testing::Contains("1"));
