@@ -7,6 +7,9 @@ two voters, and presented unmuted. Mute again; the state also returns with that 
 
 **Cause.** A mute needs no quorum, so it can be acknowledged with two copies. The sink waits only for a majority of the voters.
 
+**Trace.** At commit 7daf18b the seed fails with "tick 38 has muted=false". Voter 2 acknowledges the mute at 0.568 s, while voters 0 and 1 are down. They restart at
+0.574 and 0.576 s with the old value. At 0.602 s voter 2 stops and the sink's disk is replaced. At 0.711 s the sink takes the old value from voters 0 and 1.
+
 **Expected failure.** `KnownBugIsolatedSinkTest.MuteSurvivesTheSinksDiskWhileItsOnlyVoterIsDown`.
 
 **Why no fix exists.** If the mute reached no other node, every running node has the same state as if it had never been sent. To stay black here, a sink without its
