@@ -40,7 +40,7 @@ So the skipped hold matters for a slow surface and for latency, and pacing matte
 - **Skipping the hold of a panic** made it `unconfirmed` beside a surface that receives nothing. Transport commands are held.
 - **A cancel** is held by every surface. Its target's surfaces would suffice, but the leader would have to read that entry.
 - An independent test found that a player which was disconnected at a release never got it while its records still matched. It is fixed. At 10% loss it also counted 11 takeovers
-  against 2 before, with no blank: a lost record now loses its hold too.
+  against 2 before, with no blank; I did not find the cause.
 
 ## Phases on the emulated network
 
