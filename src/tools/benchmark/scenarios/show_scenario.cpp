@@ -90,8 +90,10 @@ BenchmarkResult run_show_load(Benchmark& benchmark) {
   const auto export_time =
       run_show_command(directory, {"export", "--output", export_path}).elapsed_time;
   const auto& rig = benchmark.get_rig();
-  const auto show = parse_show_file(read_file(show_path).value(), rig).value().show;
-  if (read_file(export_path).value() != format_show(show, rig, compute_revision(show, rig))) {
+  const auto text = read_file(show_path).value();
+  const auto show = parse_show_file(text, rig).value().show;
+  if (text != format_show(show, rig) ||
+      read_file(export_path).value() != format_show(show, rig, compute_revision(show, rig))) {
     benchmark.get_evidence().report_missing("an export that equals the loaded file");
   }
   const auto voter_rss_kb = read_mean_voter_rss_kb(cluster);
