@@ -15,3 +15,4 @@ Each was seen rarely or only read, and has no test. Confirmed bugs are in the RE
 | A mute on a cut-off voter of an old era loses to an earlier restore. A delayed takeover runs after a later one. | Read. |
 | A second voter's failure ends the 5 s in which the first one's retries count as copies. | Read. |
 | A quotation across rows merges cues in a tab-separated sheet whose rows omit their last cells. | Read. |
+| After two power losses and a wall clock step of 1.65 s, a timecode cue runs 3,045 ms early and is not repeated. The manual's limit is 3 s. | Seen once, in `ClockSkipOverTheFrameOfAReleasedStartDoesNotAddToTheLeadOfACue` with that step. Not diagnosed. |
