@@ -66,6 +66,21 @@ The waits are deliberate: 3.3 ms for a player's hold deadline, and 15 ms for the
 - Five changes gained nothing, in combinations, there or in the simulator: a shorter gap after the hold deadline, no partial report at it, no early report just before it, a fixed cutoff, and stamping
   each late request at once.
 
+## Old and new on real processes
+
+[The manual](../docs/results/performance.md#separate-machines) has the figures of the final build. The old cue path ran three times on the same kind of host and
+network, alternating with an earlier build of the new one, at 0 to 1.9% steal time:
+
+| Load | Old: on time, % | Blanks | Sink | New: on time, % | Blanks | Sink |
+| --- | --- | --- | --- | --- | --- | --- |
+| 24 bursts as arrays | 48 to 73 | 217 to 655 | 5.6 to 6.3 | 99.5, 100 | 0 | 3.2 |
+| As separate requests | 33 to 46 | 766 to 1,790 | 6.4 to 7.6 | 97.1; 75 at 2.9% steal | 0 | 3.3 |
+| 200 cues/s for 5 s | 23 to 31 | 4,023 to 5,428 | 16.6 | 100; 62 at 13% steal | 0; 89 | 7.2 |
+| 1,400 cues/s for 5 s | 11 to 17 | 4,342 to 5,673 | 16.6 | 99.98; 32 at 16% steal | 0; 594 | 7.4 |
+| The same on loopback | 100 | 0 | 17.0 | 100, 99.97 | 0 | 7.4 |
+
+On loopback at 1,400 cues/s the acknowledgement's p50 rose from 5.4 to 6.2 ms to 15 to 17 ms. The budget ignores how cheap packets are there.
+
 ## Separate machines
 
 The questions: does the brief's load stay on time without a blank on one virtual machine per node, and what is the bottleneck there now?
