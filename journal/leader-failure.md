@@ -49,7 +49,9 @@ of its step, so the silence starts there. At first it started with the step, and
 Sending a `Handover` instead would be faster, but it skips the pre-vote, so a leader in a minority could raise the term.
 
 **The timeout follows the peak gap,** because a stall is an outlier that a mean and a deviation do not predict. The floor of 15 ms
-tolerates one lost heartbeat. The ceiling is 20 ms, the only one that meets both targets on a noisy host. In each of 100 trials the leader
+tolerates one lost heartbeat. The ceiling is 20 ms, the only one that meets both targets for a power loss on a noisy host. A stall alone
+misses 90 ms on the slow network at every ceiling. On a quiet host, a first stall of 10 to 15 ms can now cause an election that the fixed 20 ms
+of 0.2.0 did not. In each of 100 trials the leader
 stalls for 1 to 30 ms, either before its power loss or in the burst:
 
 | Ceiling | Power loss, slow network | Power loss, LAN | Stall only, slow network | Stall only, LAN | Elections by stalls only, of 200 |

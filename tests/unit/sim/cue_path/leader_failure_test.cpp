@@ -130,7 +130,7 @@ TEST_F(LeaderFailureTest, StallsOfAllVotersCauseNoElection) {
 
 TEST_F(LeaderFailureTest, RepeatedShortStallsCauseAtMostOneElection) {
   start_rig(kLocalNetwork);
-  run_trials([&](NodeId leader) { cluster_->get_host(leader).pause_process(14ms); });
+  run_trials([&](NodeId leader) { cluster_->get_host(leader).pause_process(18ms); });
   EXPECT_LE(count_elections(), 1);
 }
 
