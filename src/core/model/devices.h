@@ -51,6 +51,8 @@ class TickRecorder {
   virtual ~TickRecorder() = default;
 
   virtual void record_tick(ClosedTick tick) = 0;
+  /// Precedes the sink's ticks and holds in that epoch, also after a restart.
+  virtual void record_assertion(const EpochAssertion& /*assertion*/) {}
   /// True while ticks are being dropped, for example on a full disk.
   [[nodiscard]] virtual bool is_failing() const = 0;
 };

@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "base/types.h"
+#include "model/sink_round.h"
 
 namespace cuelock {
 
@@ -78,6 +79,8 @@ struct ClosedTick {
   bool muted = false;
   /// Ends immediately before `tick`. Only a sink's first tick has one.
   Downtime downtime;
+  /// Of the sink's pair. Zero for a single sink.
+  SinkEpoch sink_epoch;
 
   bool operator==(const ClosedTick&) const = default;
 };

@@ -50,6 +50,9 @@ struct NodeContext {
   WallTime wall_time;
   /// The measured round trip between this node and the sink, or from the sink to a typical player.
   Duration round_trip{};
+  /// With sink pairs: the round that a sink has adopted, or the last committed one that a voter has
+  /// heard of.
+  SinkRound sink_round;
 
   void send_message(NodeId destination, Message message, Delivery delivery = Delivery::kUrgent) {
     multicast_message({&destination, 1}, std::move(message), delivery);

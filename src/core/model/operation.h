@@ -9,6 +9,7 @@
 #include "model/reply.h"
 #include "model/request.h"
 #include "model/resolution.h"
+#include "model/sink_round.h"
 
 namespace cuelock {
 
@@ -101,6 +102,8 @@ struct Reschedule {
   ShowFrame decision_frame;
   /// `release_index` is the highest index that a lost sink may have released.
   bool is_release_unknown = false;
+  /// Set in a rig with sink pairs. `release_index` is then that of SinkRound::kept.
+  std::optional<SinkRound> sinks;
 
   /// Null unless the entry at `index` is refused.
   [[nodiscard]] const Refusal* find_refusal(LogIndex index) const {

@@ -8,8 +8,34 @@ Role Rig::get_role(NodeId node) const {
 
 std::vector<NodeId> Rig::list_nodes() const {
   std::vector<NodeId> nodes(get_node_count());
-  std::iota(nodes.begin(), nodes.end(), NodeId());
+  const auto further_sinks = nodes.end() - static_cast<std::ptrdiff_t>(sink_count - 1);
+  std::iota(nodes.begin(), further_sinks, NodeId());
+  std::iota(further_sinks, nodes.end(), kSecondSinkId);
   return nodes;
+}
+
+std::vector<NodeId> Rig::list_sinks() const {
+  std::vector<NodeId> sinks(sink_count);
+  for (std::size_t index = 0; index < sink_count; ++index) sinks[index] = get_sink(index);
+  return sinks;
+}
+
+std::vector<NodeId> Rig::list_pair_sinks(std::size_t pair) const {
+  if (!has_sink_pairs()) return {get_first_sink()};
+  return {get_sink(2 * pair), get_sink((2 * pair) + 1)};
+}
+
+SurfaceSet Rig::get_pair_surfaces(std::size_t pair) const {
+  SurfaceSet served;
+  for (SurfaceId surface; surface.value < surfaces.size(); ++surface) {
+    if (surfaces[surface.value].pair == pair) served.insert(surface);
+  }
+  return served;
+}
+
+std::size_t Rig::get_rack(NodeId node) const {
+  if (racks.empty()) return 0;
+  return racks.at(is_voter(node) ? node.value : voter_count + get_sink_index(node));
 }
 
 std::vector<NodeId> Rig::list_nodes(Role role) const {
@@ -26,7 +52,8 @@ std::vector<NodeId> Rig::list_voters_and_sinks() const {
 }
 
 std::string Rig::get_node_name(NodeId node) const {
-  if (is_sink(node)) return "sink";
+  if (node == get_first_sink()) return "sink";
+  if (is_sink(node)) return fmt::format("sink-{}", get_sink_index(node));
   if (is_voter(node)) return fmt::format("voter-{}", node.value);
   return surfaces.at(get_surface(node).value).name + (get_slot(node) == 0 ? "-a" : "-b");
 }

@@ -30,6 +30,8 @@ struct Surface {
   bool optional = false;
   /// The sink outputs each presented frame this many ticks later.
   std::int64_t output_delay_frames = 0;
+  /// The sink pair that serves it.
+  std::size_t pair = 0;
 };
 
 struct Asset {
@@ -58,19 +60,46 @@ struct Rig {
   /// leaves more of the lead to the cue path, which a 2-frame lead needs. It is off by default
   /// because a player then survives only a shorter stall (journal/two-frame-lead.md).
   Duration render_window{};
+  /// 1, or even. Sinks 2p and 2p + 1 are the main and the backup of pair p.
+  std::size_t sink_count = 1;
+  /// The rack of each node of `list_voters_and_sinks`, numbered from 0. Empty if they are unknown.
+  std::vector<std::size_t> racks;
 
   [[nodiscard]] std::size_t get_node_count() const {
-    return voter_count + 1 + (surfaces.size() * kSlotCount);
+    return voter_count + sink_count + (surfaces.size() * kSlotCount);
   }
-  [[nodiscard]] bool has_node(NodeId node) const { return node.value < get_node_count(); }
+  /// The position of `node` in `list_nodes`. It equals the id, except for a further sink.
+  [[nodiscard]] std::size_t get_node_index(NodeId node) const {
+    return node < kSecondSinkId ? node.value : get_node_count() - sink_count + get_sink_index(node);
+  }
+  [[nodiscard]] bool has_node(NodeId node) const {
+    return is_voter(node) || is_sink(node) || is_player(node);
+  }
   [[nodiscard]] bool is_voter(NodeId node) const { return node.value < voter_count; }
-  [[nodiscard]] bool is_sink(NodeId node) const { return node == get_first_sink(); }
+  [[nodiscard]] bool is_sink(NodeId node) const {
+    return node == get_first_sink() || (node >= kSecondSinkId && get_sink_index(node) < sink_count);
+  }
   /// False for an id that the rig lacks.
   [[nodiscard]] bool is_player(NodeId node) const {
-    return node > get_first_sink() && has_node(node);
+    return node > get_first_sink() && node <= get_first_sink() + (surfaces.size() * kSlotCount);
   }
   /// The node named "sink", which every rig has.
   [[nodiscard]] NodeId get_first_sink() const { return NodeId(voter_count); }
+  [[nodiscard]] NodeId get_sink(std::size_t index) const {
+    return index == 0 ? get_first_sink() : kSecondSinkId + (index - 1);
+  }
+  [[nodiscard]] std::size_t get_sink_index(NodeId sink) const {
+    return sink == get_first_sink() ? 0 : static_cast<std::size_t>(sink - kSecondSinkId) + 1;
+  }
+  [[nodiscard]] bool has_sink_pairs() const { return sink_count > 1; }
+  /// A single sink counts as pair 0.
+  [[nodiscard]] std::size_t get_pair_count() const { return (sink_count + 1) / 2; }
+  [[nodiscard]] std::size_t get_pair(NodeId sink) const { return get_sink_index(sink) / 2; }
+  /// The main, then the backup.
+  [[nodiscard]] std::vector<NodeId> list_pair_sinks(std::size_t pair) const;
+  [[nodiscard]] SurfaceSet get_pair_surfaces(std::size_t pair) const;
+  /// `node` is a voter or a sink. All are in rack 0 if the racks are unknown.
+  [[nodiscard]] std::size_t get_rack(NodeId node) const;
   /// The sink that releases entries and is the source of the show clock.
   [[nodiscard]] NodeId get_arbiter() const { return get_first_sink(); }
   /// The stored key of the mute in OutputRegisters, whose other keys are players.
@@ -91,12 +120,14 @@ struct Rig {
   /// Every list of nodes is in ascending order.
   [[nodiscard]] std::vector<NodeId> list_nodes() const;
   [[nodiscard]] std::vector<NodeId> list_nodes(Role role) const;
-  [[nodiscard]] std::vector<NodeId> list_sinks() const { return {get_first_sink()}; }
+  [[nodiscard]] std::vector<NodeId> list_sinks() const;
   /// The sinks to which the players of `surface` send their records.
-  [[nodiscard]] std::vector<NodeId> list_sinks(SurfaceId /*surface*/) const { return list_sinks(); }
+  [[nodiscard]] std::vector<NodeId> list_sinks(SurfaceId surface) const {
+    return list_pair_sinks(surfaces.at(surface.value).pair);
+  }
   /// The nodes that store the cue log and serve HTTP.
   [[nodiscard]] std::vector<NodeId> list_voters_and_sinks() const;
-  /// "voter-0", "sink", or the surface's name followed by "-a" or "-b".
+  /// "voter-0", "sink", "sink-1", or the surface's name followed by "-a" or "-b".
   [[nodiscard]] std::string get_node_name(NodeId node) const;
   [[nodiscard]] SurfaceSet get_all_surfaces() const;
 

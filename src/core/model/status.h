@@ -80,7 +80,20 @@ struct PlayerMedia {
   bool operator==(const PlayerMedia&) const = default;
 };
 
-/// What one voter or the sink knows about the cluster.
+/// One sink of a rig with sink pairs.
+struct SinkHealth {
+  NodeId sink;
+  bool reachable = false;
+  /// The current round names it, so releases wait for its holds.
+  bool member = false;
+  bool presenting = false;
+  /// Those that it presented on its last tick.
+  SurfaceSet presented_surfaces;
+  bool frame_log_failing = false;
+  bool cue_log_failing = false;
+  bool operator==(const SinkHealth&) const = default;
+};
+
 /// The datagrams of one message type since the start of a node.
 struct DatagramCount {
   std::string_view message_type;
@@ -88,6 +101,7 @@ struct DatagramCount {
   std::int64_t sent_count = 0;
 };
 
+/// What one voter or sink knows about the cluster.
 struct ClusterStatus {
   /// A cue for all surfaces would be accepted.
   bool ready = false;
@@ -133,6 +147,9 @@ struct ClusterStatus {
   std::optional<ShowStatus> show;
   /// Set by the daemon, for the metrics only.
   std::vector<DatagramCount> datagram_counts;
+  /// Both are empty for a single sink. The other fields describe what the displays show.
+  std::vector<SinkHealth> sinks;
+  std::optional<NodeId> arbiter;
 
   /// Sets `ready` and `redundant` from the other fields and whether the leader accepts cues.
   void derive_readiness(const Rig& rig, bool accepting);

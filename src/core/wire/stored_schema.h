@@ -68,15 +68,16 @@ CUELOCK_SCHEMA(StampedRequest, request, received_frame, requested_frame, assigne
 CUELOCK_SCHEMA(Refusal, reason, failed_surfaces, failed_players, dependent_cue)
 CUELOCK_SCHEMA(RefusedRequest, stamped, refusal)
 CUELOCK_SCHEMA(RefusedEntry, index, refusal)
+CUELOCK_SCHEMA(LogPosition, term, index)
+CUELOCK_SCHEMA(SinkMember, sink, id, joined_round)
+CUELOCK_SCHEMA(SinkRound, position, members, arbiter, witness, epochs, release, kept, era)
 CUELOCK_SCHEMA(Reschedule, release_index, frame, out_of_service, refused_entries, decision_frame,
-               is_release_unknown)
+               is_release_unknown, sinks)
 CUELOCK_SCHEMA(UnconfirmedCue, index, surfaces)
 CUELOCK_SCHEMA(Outcome, last_index, unconfirmed_cues, settled_frame)
 CUELOCK_SCHEMA(Takeover, surface, epoch, frame)
 CUELOCK_SCHEMA(TakeoverList, takeovers)
 CUELOCK_SCHEMA(HostAssignment, node, generation, spare)
-
-CUELOCK_SCHEMA(LogPosition, term, index)
 
 /// A LogSlice is stored by column, so that all its payloads share one buffer.
 struct SliceColumns {
