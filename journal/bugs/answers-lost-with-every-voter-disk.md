@@ -16,11 +16,24 @@ the `Reschedule` that refuses also unblocks the release.
 **Cost.** Each refusal, load part or service change that no cue follows takes a round. While nothing can be released, its
 answer is `unconfirmed`. The latency was not measured.
 
-**Open.** An `Outcome` is still answered at its commit. If the cue's frame is blank after the sink has reported its result
-and before it hears of the `Outcome`, and every voter then loses its disk, a retry gets `unconfirmed`. The same holds if
-the sink restarts first. The cue is in effect.
+**It returned.** `test_nodes_catch_up_from_a_sink_with_a_full_disk` failed once with 93 changed replies. It kills the voters right after
+a burst's acknowledgement, and two players before the burst's frame. The sink used to hear of an `Outcome` before its commit. To save a message,
+that had been moved to the next request, up to 20 ms later, on the wrong assumption that the sink needs it only to free memory. Skipped holds played no part.
+The random seeds never erase every voter, and the one scenario waited 1 s between its two faults.
 
-**Tests.** `ErasedVotersTest`, and `test_erased_voters.py`, which no longer waits 1 s. `KnownBugErasedVotersTest` has the open case.
+| Option | Result |
+| --- | --- |
+| Send the request at once again | One more exchange per `Outcome`, and a single lost datagram opens the window again. |
+| Never change a reported result | Exact. But if the reports are lost, a cue is [acknowledged after its blank frame](../failed-surfaces.md#acknowledged-but-missed). |
+| Change it only if the next request of the same generation lacks the `Outcome` (chosen) | No message. Dead voters send no request, and a new generation gets what the old one was told. |
+
+6 of 25 pairs of failure times changed the reply before, and none does now.
+
+**Open.** An `Outcome` is still answered at its commit. If a report is still in flight when the leader sends its first request after the blank frame,
+and every voter then loses its disk before the next release, a retry gets `unconfirmed`. Closing that needs the sink to withdraw the result, and the leader
+to echo the withdrawal. The retry is `unconfirmed` too if the sink restarts first. The cue is in effect.
+
+**Tests.** `ErasedVotersTest`, `ErasedVotersAndDarkSurfaceTest` and `test_erased_voters.py`. `KnownBugErasedVotersTest` has the open cases.
 
 **Failed attempt.** [This patch](../experiments/released-outcome.patch) releases each `Outcome` in a round of its own, and answers after that.
 The open case then passed, and so did 200 seeds. But `AcknowledgedCueSurvivesEveryVotersDiskAndARestartOfTheSink` failed: the rig was not ready

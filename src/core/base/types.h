@@ -32,8 +32,9 @@ using ShowFrame = Tagged<struct ShowFrameTag, std::int64_t>;
 using Epoch = Tagged<struct EpochTag, std::int64_t>;
 /// The first log entry has index 1; 0 denotes the empty log.
 using LogIndex = Tagged<struct LogIndexTag, std::int64_t>;
-/// A Raft term. The upper 32 bits are the generation.
+/// A Raft term. The bits from kGenerationShift upwards are the generation.
 using Term = Tagged<struct TermTag, std::int64_t>;
+inline constexpr int kGenerationShift = 32;
 /// Identifies one run of one process: its host generation and random bits. It is never 0.
 using Incarnation = Tagged<struct IncarnationTag, std::uint64_t>;
 

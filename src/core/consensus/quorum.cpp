@@ -30,7 +30,6 @@ bool has_majority_without(const Rig& rig, VoterSet voters, NodeId node) {
 }
 
 Term get_next_term(QuorumRule rule, Term highest_known, Incarnation candidate) {
-  constexpr int kGenerationShift = 32;
   constexpr std::uint64_t kOffsetLimit = 1U << 30U;
   constexpr std::int64_t kColdOffsetLimit = 1 << 16;
   // The first election of a new cluster is a cold one.

@@ -16,7 +16,7 @@ constexpr std::size_t kMaxSendTimeCount = 64;
 }  // namespace
 
 void SinkLink::send_request(ReleaseRequest request, bool awaiting_report) {
-  // The sink only discards results up to `decided_index`, so that can wait for the next request.
+  // The sink changes no reported result between requests, so `decided_index` can wait for the next.
   sent_request_.decided_index = request.decided_index;
   request.sequence = sent_request_.sequence;
   if (request != sent_request_ || (!unanswered_sequence_ && is_request_due(awaiting_report))) {

@@ -50,6 +50,23 @@ void ConfirmationTracker::close_tick(ShowFrame tick, const SurfaceSet& presented
   });
 }
 
+void ConfirmationTracker::observe_decision(Term term, LogIndex decided_index) {
+  const auto generation = term.value >> kGenerationShift;
+  if (std::exchange(generation_, generation) != generation) inherited_index_ = reported_index_;
+  observe_report(decided_index);
+  for (const auto& [index, surfaces] : std::exchange(pending_misses_, {})) {
+    if (index > std::max(decided_index, inherited_index_)) add_unconfirmed(index, surfaces);
+  }
+}
+
+void ConfirmationTracker::record_miss(LogIndex index, const SurfaceSet& surfaces) {
+  if (index > reported_index_) {
+    add_unconfirmed(index, surfaces);
+  } else {
+    pending_misses_.push_back({index, surfaces});
+  }
+}
+
 void ConfirmationTracker::restore_groups_after(const ConfirmationTracker& previous,
                                                LogIndex index) {
   const GroupKey first{index};

@@ -19,13 +19,16 @@ class ConfirmationTracker {
   void confirm_adoption(SurfaceId surface, LogIndex release_index, ShowFrame first_frame);
   /// Fixes the results of the cues up to `tick`. `presented` confirm those of `tick` itself.
   void close_tick(ShowFrame tick, const SurfaceSet& presented, const SurfaceSet& dark);
-  /// The leader has logged the results up to `decided_index`. Voters that lose that Outcome with
-  /// their disks ask again, and must get the same results.
-  void observe_decision(LogIndex decided_index) { logged_index_ = decided_index; }
-  /// `surfaces` did not show the cue, whatever they had confirmed.
-  void record_miss(LogIndex index, const SurfaceSet& surfaces) {
-    if (index > logged_index_) add_unconfirmed(index, surfaces);
+  /// A leader may log the results up to `last_index`. Voters that lose that Outcome with their
+  /// disks ask again, and must get the same results.
+  void observe_report(LogIndex last_index) {
+    reported_index_ = std::max(reported_index_, last_index);
   }
+  /// A new request shows that the leader of `term` has the results up to `decided_index`.
+  void observe_decision(Term term, LogIndex decided_index);
+  /// `surfaces` did not show the cue, whatever they had confirmed. A reported result changes only
+  /// if the next request proves that it was not logged.
+  void record_miss(LogIndex index, const SurfaceSet& surfaces);
   /// Takes the groups above `index` from `previous`, the state before those requests were added
   /// again.
   void restore_groups_after(const ConfirmationTracker& previous, LogIndex index);
@@ -59,7 +62,12 @@ class ConfirmationTracker {
     unconfirmed_cues_[index] = unconfirmed_cues_[index] | surfaces;
   }
 
-  LogIndex logged_index_;
+  LogIndex reported_index_;
+  std::int64_t generation_ = 0;
+  /// The results up to here were reported to an earlier generation, whose log is lost.
+  LogIndex inherited_index_;
+  /// The misses of reported cues since the last request.
+  std::vector<UnconfirmedCue> pending_misses_;
   LogIndex previous_release_{INT64_MAX};
   LogIndex last_index_;
   std::map<GroupKey, OpenGroup> groups_;

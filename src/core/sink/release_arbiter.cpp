@@ -3,9 +3,11 @@
 namespace cuelock {
 
 void ReleaseArbiter::receive_request(NodeId sender, const ReleaseRequest& request) {
+  const auto previous_request = leader_link_.get_request();
   leader_link_.receive_request(sender, request);
   log_.limit = leader_link_.get_request().limit;
-  log_.confirmations.observe_decision(leader_link_.get_request().decided_index);
+  if (leader_link_.get_request() != previous_request)
+    log_.confirmations.observe_decision(request.round.term, request.decided_index);
   log_.feed.get_fetcher().announce_position(sender, request.limit);
 }
 
@@ -54,6 +56,8 @@ void ReleaseArbiter::report_to_leader() {
     report.presented_time = clock_.get_bound().presented_time;
     report.presented_release = clock_.get_bound().presented_release;
   }
+  if (leader_link_.is_leader_reachable())
+    log_.confirmations.observe_report(report.outcome.last_index);
   leader_link_.send_report(std::move(report));
 }
 

@@ -120,7 +120,7 @@ SimulatedDisk& Scenario::get_disk(NodeId node) const {
 }
 
 std::int64_t Scenario::get_generation() const {
-  return get_status(get_leader()).term.value >> 32;
+  return get_status(get_leader()).term.value >> kGenerationShift;
 }
 
 }  // namespace cuelock::sim

@@ -49,6 +49,40 @@ TEST_F(ErasedVotersTest, AcknowledgementStaysAfterTheCueMissesItsFrame) {
   EXPECT_EQ(send_request(request), reply);
 }
 
+/// The parameters are the times from a cue to the failure of the voters and of a surface, in ms.
+class ErasedVotersAndDarkSurfaceTest : public ErasedVotersTest,
+                                       public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(ErasedVotersAndDarkSurfaceTest, FinalReplyStays) {
+  const auto [voter_failure_ms, surface_failure_ms] = GetParam();
+  auto& scheduler = cluster_->get_scheduler();
+  scheduler.schedule_task(voter_failure_ms * 1ms, [&] { kill_nodes(voters_); });
+  scheduler.schedule_task(surface_failure_ms * 1ms, [&] { kill_nodes(list_players(kSurface0)); });
+  const auto& attempt = cluster_->submit_request(get_leader(), make_cue());
+  advance_time(200ms);
+  start_nodes(list_players(kSurface0));
+  erase_voters();
+  ASSERT_TRUE(attempt.reply);
+  EXPECT_EQ(send_request(attempt.request), attempt.reply);
+}
+
+INSTANTIATE_TEST_SUITE_P(FailureTimes, ErasedVotersAndDarkSurfaceTest,
+                         testing::Combine(testing::Values(8, 16, 32, 48, 64),
+                                          testing::Values(4, 8, 16, 32, 48)));
+
+TEST_F(ErasedVotersTest, AcknowledgementStaysIfTheFrameIsBlankDuringTheNextGeneration) {
+  const auto request = make_scheduled_cue(90);
+  const auto reply = send_request(request);
+  ASSERT_THAT(reply, is_acknowledged());
+  drop_messages({sink_}, voters_, is_message<ReleaseReport>, 2s);
+  kill_nodes(list_players(kSurface0));
+  erase_voters();
+  advance_time(1s);
+  start_nodes(list_players(kSurface0));
+  advance_time(kRecoveryTimeout);
+  EXPECT_EQ(send_request(request), reply);
+}
+
 class KnownBugErasedVotersTest : public ErasedVotersTest {
  protected:
   void TearDown() override {}
@@ -64,6 +98,21 @@ TEST_F(KnownBugErasedVotersTest, AcknowledgementStaysIfTheSinkIsDownOnTheFrameOf
   start_nodes({sink_});
   erase_voters();
   const auto reply = send_request(request);
+  constexpr auto kJournalPath = "journal/bugs/answers-lost-with-every-voter-disk.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.status, ReplyStatus::kAcknowledged) << kJournalPath,
+                          kJournalPath);
+}
+
+TEST_F(KnownBugErasedVotersTest, AcknowledgementStaysIfItsReportIsInFlightOnTheBlankFrame) {
+  const LinkFault delay{.fixed_delay = 100ms, .filter = is_message<ReleaseReport>};
+  cluster_->get_network().add_fault({sink_}, voters_, delay, 200ms);
+  const auto& attempt = cluster_->submit_request(get_leader(), make_cue());
+  advance_time(12ms);
+  kill_nodes(list_players(kSurface0));
+  ASSERT_THAT(wait_for_reply(attempt), is_acknowledged());
+  start_nodes(list_players(kSurface0));
+  erase_voters();
+  const auto reply = send_request(attempt.request);
   constexpr auto kJournalPath = "journal/bugs/answers-lost-with-every-voter-disk.md";
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.status, ReplyStatus::kAcknowledged) << kJournalPath,
                           kJournalPath);
