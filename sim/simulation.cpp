@@ -31,13 +31,25 @@ Coverage& Coverage::operator+=(const Coverage& other) {
   return *this;
 }
 
-Rig make_rig(std::size_t voter_count, std::size_t surface_count) {
+Rig make_rig(std::size_t voter_count, std::size_t surface_count, std::size_t sink_count) {
   Rig rig{.voter_count = voter_count,
           .assets = {{"asset-0", 600}, {"asset-1", 250}, {"asset-2", 20}, {"asset-3", 1}}};
   for (std::size_t index = 0; index < surface_count; ++index) {
     rig.surfaces.push_back({fmt::format("surface-{}", index)});
   }
+  if (sink_count > 1) add_sink_pairs(rig, sink_count);
   return rig;
+}
+
+void add_sink_pairs(Rig& rig, std::size_t sink_count) {
+  rig.sink_count = sink_count;
+  while (rig.surfaces.size() < rig.get_pair_count())
+    rig.surfaces.push_back({fmt::format("surface-{}", rig.surfaces.size())});
+  for (std::size_t index = 0; index < rig.surfaces.size(); ++index)
+    rig.surfaces[index].pair = index % rig.get_pair_count();
+  for (const auto count : {rig.voter_count, sink_count}) {
+    for (std::size_t index = 0; index < count; ++index) rig.racks.push_back(index % kRackCount);
+  }
 }
 
 Simulation::Simulation(Rig rig, std::uint64_t seed) : cluster_(std::move(rig), seed) {

@@ -35,7 +35,10 @@ struct Coverage {
 };
 
 /// A rig with four assets of 1 to 600 frames.
-[[nodiscard]] Rig make_rig(std::size_t voter_count, std::size_t surface_count);
+[[nodiscard]] Rig make_rig(std::size_t voter_count, std::size_t surface_count,
+                           std::size_t sink_count = 1);
+/// Deals the surfaces to the pairs in turn, and the voters and sinks to kRackCount racks.
+void add_sink_pairs(Rig& rig, std::size_t sink_count);
 
 /// A cluster with the checks that run during the show. Any call that advances its time throws
 /// Violation when a check fails.

@@ -311,10 +311,27 @@ void Tracer::observe_timecode(const TimecodeFrame& frame) {
                          frame.is_stopped ? " stopped" : suffix));
 }
 
+void Tracer::observe_assertion(NodeId sink, const EpochAssertion& assertion) {
+  write_line(fmt::format("assertion {} epoch={} first_tick={}", get_name(sink),
+                         format_position(assertion.epoch), assertion.first_tick.value));
+}
+
+void Tracer::observe_sink_tick(NodeId sink, const ClosedTick& tick) {
+  if (!cluster_.get_rig().has_sink_pairs()) return;
+  write_tick(
+      fmt::format("output {} epoch={} lateness={} muted={}", get_name(sink),
+                  format_position(tick.sink_epoch), format_seconds(tick.lateness), tick.muted),
+      tick);
+}
+
 void Tracer::observe_tick(const ClosedTick& tick) {
+  write_tick("tick", tick);
+}
+
+void Tracer::write_tick(std::string_view label, const ClosedTick& tick) {
   constexpr std::array kVerdictNames{"presented", "standby",  "mismatch",
                                      "late",      "no_lease", "stale_epoch"};
-  auto text = fmt::format("tick {} release={}", tick.tick.value, tick.release_index.value);
+  auto text = fmt::format("{} {} release={}", label, tick.tick.value, tick.release_index.value);
   for (const auto& classified : tick.records) {
     text += fmt::format(" {}:{}", get_name(classified.player),
                         kVerdictNames.at(static_cast<std::size_t>(classified.verdict)));

@@ -23,6 +23,8 @@ class Tracer final : public Observer {
   void observe_sink_attempt(const SinkAttempt& attempt) override;
   void observe_level(const LevelAttempt& attempt) override;
   void observe_timecode(const TimecodeFrame& frame) override;
+  void observe_assertion(NodeId sink, const EpochAssertion& assertion) override;
+  void observe_sink_tick(NodeId sink, const ClosedTick& tick) override;
   void observe_tick(const ClosedTick& tick) override;
 
   /// Writes what the final log executes, by show frame.
@@ -30,6 +32,7 @@ class Tracer final : public Observer {
 
  private:
   void write_line(std::string_view text);
+  void write_tick(std::string_view label, const ClosedTick& tick);
   [[nodiscard]] std::string get_name(NodeId node) const {
     return cluster_.get_rig().get_node_name(node);
   }

@@ -45,7 +45,8 @@ ReleasedLog::ReleasedLog(const Cluster& cluster)
 HistoryChecker::HistoryChecker(const Cluster& finished_cluster)
     : verifier_(collect_evidence(finished_cluster)) {}
 
-void HistoryChecker::observe_sink_start(bool has_marker) {
+void HistoryChecker::observe_sink_start(NodeId sink, bool has_marker) {
+  if (sink >= kSecondSinkId) return;
   verifier_.begin_sink_run(has_marker ? SinkMarker::kKept : SinkMarker::kPossiblyLost);
 }
 
@@ -62,7 +63,7 @@ VerificationReport HistoryChecker::finish_report() {
 VerificationReport TickBuffer::check_history(const Cluster& finished_cluster) const {
   HistoryChecker checker(finished_cluster);
   for (const auto& [has_marker, ticks] : sink_runs_) {
-    checker.observe_sink_start(has_marker);
+    checker.observe_sink_start(finished_cluster.get_sinks().front(), has_marker);
     for (const auto& tick : ticks) checker.observe_tick(tick);
   }
   return checker.finish_report();

@@ -22,7 +22,7 @@ class HistoryChecker final : public Observer {
  public:
   explicit HistoryChecker(const Cluster& finished_cluster);
 
-  void observe_sink_start(bool has_marker) override;
+  void observe_sink_start(NodeId sink, bool has_marker) override;
   void observe_tick(const ClosedTick& tick) override { verifier_.check_tick(tick); }
 
   /// Throws the first violation in the report.
@@ -34,7 +34,9 @@ class HistoryChecker final : public Observer {
 
 class TickBuffer final : public Observer {
  public:
-  void observe_sink_start(bool has_marker) override { sink_runs_.push_back({has_marker}); }
+  void observe_sink_start(NodeId sink, bool has_marker) override {
+    if (sink < kSecondSinkId) sink_runs_.push_back({has_marker});
+  }
   void observe_tick(const ClosedTick& tick) override { sink_runs_.back().ticks.push_back(tick); }
 
   /// Passes the buffered ticks of `finished_cluster` to a HistoryChecker.

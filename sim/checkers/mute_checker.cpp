@@ -12,7 +12,8 @@ constexpr Duration kMaxSinkClockOffset = 10ms;
 
 }  // namespace
 
-void MuteChecker::observe_sink_start(bool /*has_marker*/) {
+void MuteChecker::observe_sink_start(NodeId sink, bool /*has_marker*/) {
+  if (sink != cluster_.get_rig().get_first_sink()) return;
   if (!std::exchange(sink_has_started_, true)) return;
   sink_restart_time_ = cluster_.get_time();
 }

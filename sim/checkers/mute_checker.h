@@ -10,7 +10,7 @@ class MuteChecker final : public Observer {
  public:
   explicit MuteChecker(Cluster& cluster) : cluster_(cluster) { cluster.add_observer(*this); }
 
-  void observe_sink_start(bool has_marker) override;
+  void observe_sink_start(NodeId sink, bool has_marker) override;
   void observe_event(NodeId node, std::string_view name) override;
   void observe_message(NodeId sender, NodeId destination, const Message& message,
                        std::optional<GlobalTime> arrival) override;

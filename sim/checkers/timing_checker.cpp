@@ -148,7 +148,8 @@ bool TimingChecker::can_obtain_release(LogPosition release, NodeId player, Globa
          std::ranges::any_of(cluster_.get_voters(), has_release);
 }
 
-void TimingChecker::observe_sink_start(bool has_marker) {
+void TimingChecker::observe_sink_start(NodeId sink, bool has_marker) {
+  if (sink != rig_.get_first_sink()) return;
   restored_release_ = {};
   sink_lacks_prefix_ = false;
   if (!has_marker) return;

@@ -20,7 +20,7 @@ class TimingChecker final : public Observer {
  public:
   explicit TimingChecker(Cluster& cluster);
 
-  void observe_sink_start(bool has_marker) override;
+  void observe_sink_start(NodeId sink, bool has_marker) override;
   void observe_message(NodeId sender, NodeId destination, const Message& message,
                        std::optional<GlobalTime> arrival) override;
   void observe_delivery(NodeId receiver, const DeliveredMessage& delivered) override;

@@ -15,8 +15,9 @@ constexpr AttemptId kFirstLevelAttempt{2ULL * UINT32_MAX};
 Cluster::Cluster(Rig rig, std::uint64_t seed)
     : rig_(std::move(rig)),
       voters_(rig_.list_nodes(Role::kVoter)),
+      sinks_(rig_.list_sinks()),
       random_(seed),
-      network_(scheduler_, random_, rig_.get_node_count()) {
+      network_(scheduler_, random_, rig_) {
   for (const NodeId node : rig_.list_nodes()) {
     nodes_.push_back(node);
     hosts_.push_back(std::make_unique<Host>(scheduler_, random_, rig_, node));
@@ -45,25 +46,23 @@ void Cluster::advance_time(Duration duration) {
 }
 
 void Cluster::poll_host(Host& host) {
-  const bool addresses_old_sink = !host.has_route_to(get_host(rig_.get_first_sink()));
-  const auto& [deliveries, ticks, events, messages, replies] = host.poll_process();
+  const bool addresses_old_sink =
+      std::ranges::any_of(sinks_, [&](NodeId sink) { return !host.has_route_to(get_host(sink)); });
+  const auto& [deliveries, assertions, ticks, events, messages, replies] = host.poll_process();
   for (const auto& delivered : deliveries) {
     for (auto* observer : observers_) observer->observe_delivery(host.get_id(), delivered);
   }
   if (rig_.get_role(host.get_id()) == Role::kVoter) polled_voter_ = &host;
   // The displays are connected to the new sink, so an old one affects only the network.
   const bool is_old_sink = rig_.is_sink(host.get_id()) && &host != &get_host(host.get_id());
-  for (auto tick : ticks) {
-    if (is_old_sink) break;
-    // The verifier compares it with the times of the attempts.
-    tick.presented_at = LocalTime(get_time().time_since_epoch());
-    const auto show_time = rig_.frame_rate.get_frame_start(tick.tick) + tick.lateness;
-    show_time_offset_ = show_time.time_since_epoch() - get_time().time_since_epoch();
-    for (auto* observer : observers_) observer->observe_tick(tick);
-  }
-  for (const auto name : events) {
-    if (is_old_sink) break;
-    for (auto* observer : observers_) observer->observe_event(host.get_id(), name);
+  if (!is_old_sink) {
+    for (const auto& assertion : assertions) {
+      for (auto* observer : observers_) observer->observe_assertion(host.get_id(), assertion);
+    }
+    for (const auto& tick : ticks) record_tick(host.get_id(), tick);
+    for (const auto name : events) {
+      for (auto* observer : observers_) observer->observe_event(host.get_id(), name);
+    }
   }
   for (const auto& outgoing : messages) {
     if (host.is_running()) send_message(host, outgoing);
@@ -75,13 +74,23 @@ void Cluster::poll_host(Host& host) {
   if (!host.is_running() || (!host.has_failed() && !host.is_replaced())) return;
   // A replaced process announces its assignment before it exits. No other may know it yet.
   const auto assignment = host.get_hosts().get_assignment(host.get_id());
-  const bool restarts = &host == &get_host(rig_.get_first_sink()) && !host.is_replaced();
+  const bool restarts = rig_.is_sink(host.get_id()) && !is_old_sink && !host.is_replaced();
   if (restarts && !is_lost_release_permitted_)
     throw Violation("the sink discarded its release although no committed entry was lost");
   host.kill_process();
   // The daemon starts the sink's next incarnation in the same process.
   if (restarts) start_process(host.get_id());
   if (assignment.generation > get_host(host.get_id()).get_generation()) start_spare(assignment);
+}
+
+void Cluster::record_tick(NodeId sink, ClosedTick tick) {
+  // The verifier compares it with the times of the attempts.
+  tick.presented_at = LocalTime(get_time().time_since_epoch());
+  const auto show_time = rig_.frame_rate.get_frame_start(tick.tick) + tick.lateness;
+  show_time_offset_ = show_time.time_since_epoch() - get_time().time_since_epoch();
+  for (auto* observer : observers_) observer->observe_sink_tick(sink, tick);
+  if (sink != rig_.get_first_sink()) return;
+  for (auto* observer : observers_) observer->observe_tick(tick);
 }
 
 void Cluster::deliver_reply(const AttemptReply& answer, bool addressed_old_sink) {
@@ -121,7 +130,7 @@ void Cluster::return_probe(NodeId source, const OutgoingMessage& probe) {
 void Cluster::send_message(Host& sender, const OutgoingMessage& outgoing) {
   const auto& [destination, message, delivery] = outgoing;
   const auto source = sender.get_id();
-  CUELOCK_INVARIANT(destination != source && destination.value < nodes_.size());
+  CUELOCK_INVARIANT(destination != source && rig_.has_node(destination));
   auto& queues = network_.get_queues();
   std::optional<Transmission> transmission;
   std::optional departure = get_time();
@@ -197,7 +206,7 @@ void Cluster::start_process(NodeId node) {
   auto& host = get_host(node);
   if (rig_.is_sink(node) && !host.is_running()) {
     const bool has_marker = host.get_disk().has_current_marker();
-    for (auto* observer : observers_) observer->observe_sink_start(has_marker);
+    for (auto* observer : observers_) observer->observe_sink_start(node, has_marker);
   }
   host.start_process();
 }
@@ -237,6 +246,27 @@ void Cluster::report_fault(std::string_view kind, std::string_view details) {
 
 void Cluster::report_timecode(const TimecodeFrame& frame) {
   for (auto* observer : observers_) observer->observe_timecode(frame);
+}
+
+std::size_t Cluster::get_rack(NodeId node) const {
+  if (!rig_.is_player(node)) return rig_.get_rack(node);
+  return (rig_.get_surface(node).value + rig_.get_slot(node)) % kRackCount;
+}
+
+NodeList Cluster::list_rack_nodes(std::size_t rack) const {
+  auto nodes = nodes_;
+  std::erase_if(nodes, [&](NodeId node) { return get_rack(node) != rack; });
+  return nodes;
+}
+
+SinkRound Cluster::get_sink_round() const {
+  SinkRound round{.arbiter = sinks_.front(), .witness = sinks_.front()};
+  for (const auto sink : sinks_) {
+    const auto& host = get_host(sink);
+    if (host.is_running() && host.get_sink_round().position > round.position)
+      round = host.get_sink_round();
+  }
+  return round;
 }
 
 std::optional<NodeId> Cluster::find_leader() const {

@@ -10,6 +10,8 @@
 
 namespace cuelock::sim {
 
+inline constexpr std::size_t kRackCount = 3;
+
 /// The hosts of a rig on a simulated network. Its behaviour is a function of the rig, the seed and
 /// the calls made to it.
 class Cluster {
@@ -54,11 +56,13 @@ class Cluster {
   [[nodiscard]] const Rig& get_rig() const { return rig_; }
   [[nodiscard]] const NodeList& get_nodes() const { return nodes_; }
   [[nodiscard]] const NodeList& get_voters() const { return voters_; }
+  [[nodiscard]] const NodeList& get_sinks() const { return sinks_; }
   /// The latest host of `node`. While observers see the effects of a replaced voter, it is that
   /// one.
   [[nodiscard]] Host& get_host(NodeId node) const {
-    return polled_voter_ != nullptr && polled_voter_->get_id() == node ? *polled_voter_
-                                                                       : *hosts_[node.value];
+    return polled_voter_ != nullptr && polled_voter_->get_id() == node
+               ? *polled_voter_
+               : *hosts_[rig_.get_node_index(node)];
   }
   /// The latest host of `node`, and then the others.
   [[nodiscard]] std::vector<Host*> list_hosts(NodeId node) const;
@@ -68,6 +72,12 @@ class Cluster {
   [[nodiscard]] GlobalTime get_time() const { return scheduler_.get_time(); }
   [[nodiscard]] const std::deque<Attempt>& get_attempts() const { return attempts_; }
 
+  /// Voters and sinks are in the racks of the rig, and the two players of a surface in different
+  /// ones.
+  [[nodiscard]] std::size_t get_rack(NodeId node) const;
+  [[nodiscard]] NodeList list_rack_nodes(std::size_t rack) const;
+  /// The latest round that a running sink has adopted. A single sink has both roles in it.
+  [[nodiscard]] SinkRound get_sink_round() const;
   /// The running voter that leads the highest term, if any.
   [[nodiscard]] std::optional<NodeId> find_leader() const;
   /// The sink's clock at `time`, extrapolated from the last closed tick.
@@ -78,6 +88,7 @@ class Cluster {
 
  private:
   void poll_host(Host& host);
+  void record_tick(NodeId sink, ClosedTick tick);
   void send_message(Host& sender, const OutgoingMessage& outgoing);
   /// The first datagram reaches the destination's queue at `arrival`.
   void deliver_message(const Host& sender, const OutgoingMessage& outgoing, GlobalTime arrival,
@@ -94,10 +105,11 @@ class Cluster {
   Rig rig_;
   NodeList nodes_;
   NodeList voters_;
+  NodeList sinks_;
   Random random_;
   Scheduler scheduler_;
   Network network_;
-  /// Indexed by NodeId, followed by the duplicate hosts.
+  /// In the order of `nodes_`, followed by the duplicate hosts.
   std::vector<std::unique_ptr<Host>> hosts_;
   Host* polled_voter_ = nullptr;
   bool is_announcing_ = false;

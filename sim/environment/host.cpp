@@ -232,6 +232,7 @@ const PollOutput& Host::poll_process() {
   deliver_inputs();
   context.wake_time = kDistantFuture;
   node->poll();
+  output_.assertions = std::exchange(assertions_, {});
   output_.events.swap(context.events);
   output_.messages.swap(context.outbox);
   if (voter != nullptr) output_.replies = voter->take_replies();

@@ -32,6 +32,7 @@ struct HostClock {
 /// The effects of one poll.
 struct PollOutput {
   std::vector<DeliveredMessage> deliveries;
+  std::vector<EpochAssertion> assertions;
   std::vector<ClosedTick> ticks;
   std::vector<std::string_view> events;
   std::vector<OutgoingMessage> messages;
@@ -90,10 +91,11 @@ class Host final : private TickRecorder {
   [[nodiscard]] std::int64_t get_drift_ppm() const { return clock_.drift_ppm; }
   [[nodiscard]] bool has_power() const { return has_power_; }
   [[nodiscard]] std::int64_t get_generation() const { return assignment_.generation; }
-  /// These require a running process, and `get_status` a voter or the sink.
+  /// These require a running process, and `get_status` a voter or a sink.
   [[nodiscard]] Incarnation get_incarnation() const { return process_->context.incarnation; }
   [[nodiscard]] ClusterStatus get_status() const;
   [[nodiscard]] bool has_failed() const;
+  [[nodiscard]] const SinkRound& get_sink_round() const { return process_->context.sink_round; }
   [[nodiscard]] const HostTable& get_hosts() const { return process_->context.hosts; }
   [[nodiscard]] bool is_replaced() const { return get_hosts().is_replaced(id_, get_incarnation()); }
   /// Whether this process sends the messages for the node of `peer` to that host.
@@ -132,6 +134,9 @@ class Host final : private TickRecorder {
   };
 
   void record_tick(ClosedTick tick) override { output_.ticks.push_back(std::move(tick)); }
+  void record_assertion(const EpochAssertion& assertion) override {
+    assertions_.push_back(assertion);
+  }
   [[nodiscard]] bool is_failing() const override { return disk_.is_failing(); }
 
   void create_node();
@@ -161,6 +166,8 @@ class Host final : private TickRecorder {
   SimulatedMedia media_;
   std::vector<QueuedMessage> messages_;  ///< In order of arrival, including those in flight.
   PollOutput output_;
+  /// A sink may assert its epoch while it is constructed.
+  std::vector<EpochAssertion> assertions_;
   std::unique_ptr<Process> process_;
 };
 

@@ -30,8 +30,9 @@ Transmission HostQueues::measure_message(const std::shared_ptr<const Message>& m
 
 std::optional<GlobalTime> HostQueues::enqueue_datagrams(NodeId node, Direction direction,
                                                         const Transmission& transmission) {
-  counts_[node.value][{direction, transmission.message_type}] += transmission.datagram_count;
-  auto& idle_time = idle_times_[node.value];
+  const auto index = rig_.get_node_index(node);
+  counts_[index][{direction, transmission.message_type}] += transmission.datagram_count;
+  auto& idle_time = idle_times_[index];
   const auto start = std::max(idle_time, scheduler_.get_time());
   if (start >= scheduler_.get_time() + kMaxWait) return std::nullopt;
   idle_time = start + (transmission.datagram_count * packet_cost_);

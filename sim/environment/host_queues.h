@@ -28,8 +28,11 @@ class HostQueues {
   /// A queue drops a message that would wait longer.
   static constexpr Duration kMaxWait = 100ms;
 
-  HostQueues(const Scheduler& scheduler, std::size_t node_count)
-      : scheduler_(scheduler), idle_times_(node_count), counts_(node_count) {}
+  HostQueues(const Scheduler& scheduler, const Rig& rig)
+      : scheduler_(scheduler),
+        rig_(rig),
+        idle_times_(rig.get_node_count()),
+        counts_(rig.get_node_count()) {}
 
   /// With a `packet_cost` of 0, messages bypass the queues and are not counted.
   void set_packet_cost(Duration packet_cost) { packet_cost_ = packet_cost; }
@@ -42,11 +45,14 @@ class HostQueues {
                                                             const Transmission& transmission);
 
   /// Includes the datagrams that a full queue dropped.
-  [[nodiscard]] const DatagramCounts& get_counts(NodeId node) const { return counts_[node.value]; }
+  [[nodiscard]] const DatagramCounts& get_counts(NodeId node) const {
+    return counts_[rig_.get_node_index(node)];
+  }
   void reset_counts() { counts_.assign(counts_.size(), {}); }
 
  private:
   const Scheduler& scheduler_;
+  const Rig& rig_;
   Duration packet_cost_{};
   std::vector<GlobalTime> idle_times_;
   std::vector<DatagramCounts> counts_;

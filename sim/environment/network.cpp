@@ -16,12 +16,13 @@ NodeList exclude_nodes(NodeList nodes, const NodeList& excluded) {
   return nodes;
 }
 
-Network::Network(const Scheduler& scheduler, Random& random, std::size_t node_count)
+Network::Network(const Scheduler& scheduler, Random& random, const Rig& rig)
     : scheduler_(scheduler),
+      rig_(rig),
       random_(random),
       max_latency_(random.draw_duration(kMinLatency, kMaxLatency)),
-      queues_(scheduler, node_count),
-      links_(node_count, std::vector<Link>(node_count)) {}
+      queues_(scheduler, rig),
+      links_(rig.get_node_count() * rig.get_node_count()) {}
 
 void Network::add_fault(const NodeList& sources, const NodeList& destinations,
                         const LinkFault& fault, Duration duration) {
@@ -29,7 +30,7 @@ void Network::add_fault(const NodeList& sources, const NodeList& destinations,
   fault_end_ = std::max(fault_end_, now + duration);
   for (const auto source : sources) {
     for (const auto destination : destinations) {
-      auto& link = links_[source.value][destination.value];
+      auto& link = links_[get_link_index(source, destination)];
       // A link without traffic would otherwise keep every expired fault.
       std::erase_if(link.faults, [&](const auto& active) { return active.end <= now; });
       link.faults.push_back({fault, now, now + duration});
@@ -56,7 +57,7 @@ std::optional<GlobalTime> Network::pass_queue(NodeId source, NodeId destination,
   const auto start =
       queues_.enqueue_datagrams(is_sent ? source : destination, direction, transmission);
   const auto wait_end = start.value_or(scheduler_.get_time() + HostQueues::kMaxWait);
-  auto& link = links_[source.value][destination.value];
+  auto& link = links_[get_link_index(source, destination)];
   if (wait_end > scheduler_.get_time() + kTolerableQueueWait)
     link.disruption_end = std::max(link.disruption_end, wait_end);
   if (!start) return std::nullopt;
@@ -68,18 +69,16 @@ void Network::clear_faults() {
   if (std::exchange(profile_, std::nullopt)) queues_.set_packet_cost({});
   const auto now = scheduler_.get_time();
   fault_end_ = std::min(fault_end_, now);
-  for (auto& outgoing_links : links_) {
-    for (auto& link : outgoing_links) {
-      link.faults.clear();
-      link.fault_end = std::min(link.fault_end, now);
-    }
+  for (auto& link : links_) {
+    link.faults.clear();
+    link.fault_end = std::min(link.fault_end, now);
   }
 }
 
 Network::ArrivalTimes Network::route_message(NodeId source, NodeId destination,
                                              const Message& message, GlobalTime departure,
                                              bool is_sender_paused) {
-  auto& link = links_[source.value][destination.value];
+  auto& link = links_[get_link_index(source, destination)];
   const auto latency =
       profile_ ? profile_->delay + random_.draw_exponential_duration(profile_->mean_jitter)
                : random_.draw_duration(kMinLatency, max_latency_);
@@ -116,7 +115,7 @@ Network::ArrivalTimes Network::route_message(NodeId source, NodeId destination,
 }
 
 bool Network::is_down_since(NodeId source, NodeId destination, GlobalTime start) const {
-  return std::ranges::any_of(links_[source.value][destination.value].faults,
+  return std::ranges::any_of(links_[get_link_index(source, destination)].faults,
                              [&](const ActiveFault& active) {
                                return active.fault.loss_percent == 100 && !active.fault.filter &&
                                       active.start <= start && scheduler_.get_time() < active.end;
@@ -124,13 +123,13 @@ bool Network::is_down_since(NodeId source, NodeId destination, GlobalTime start)
 }
 
 GlobalTime Network::get_fault_end(NodeId left, NodeId right) const {
-  return std::max(links_[left.value][right.value].fault_end,
-                  links_[right.value][left.value].fault_end);
+  return std::max(links_[get_link_index(left, right)].fault_end,
+                  links_[get_link_index(right, left)].fault_end);
 }
 
 GlobalTime Network::get_disruption_end(NodeId left, NodeId right) const {
-  return std::max(links_[left.value][right.value].disruption_end,
-                  links_[right.value][left.value].disruption_end);
+  return std::max(links_[get_link_index(left, right)].disruption_end,
+                  links_[get_link_index(right, left)].disruption_end);
 }
 
 }  // namespace cuelock::sim

@@ -55,7 +55,7 @@ class Network {
  public:
   using ArrivalTimes = boost::container::static_vector<GlobalTime, 2>;
 
-  Network(const Scheduler& scheduler, Random& random, std::size_t node_count);
+  Network(const Scheduler& scheduler, Random& random, const Rig& rig);
 
   /// Applies `fault` to every link from one of `sources` to one of `destinations`.
   void add_fault(const NodeList& sources, const NodeList& destinations, const LinkFault& fault,
@@ -104,12 +104,17 @@ class Network {
     GlobalTime last_arrival;
   };
 
+  [[nodiscard]] std::size_t get_link_index(NodeId source, NodeId destination) const {
+    return (rig_.get_node_index(source) * rig_.get_node_count()) + rig_.get_node_index(destination);
+  }
+
   const Scheduler& scheduler_;
+  const Rig& rig_;
   Random& random_;
   Duration max_latency_;
   std::optional<NetworkProfile> profile_;
   HostQueues queues_;
-  std::vector<std::vector<Link>> links_;  ///< Indexed by source, then destination.
+  std::vector<Link> links_;
   GlobalTime fault_end_;
 };
 

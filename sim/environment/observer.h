@@ -69,7 +69,7 @@ class Observer {
 
   /// `kind` is a string literal.
   virtual void observe_fault(std::string_view /*kind*/, std::string_view /*details*/) {}
-  virtual void observe_sink_start(bool /*has_marker*/) {}
+  virtual void observe_sink_start(NodeId /*sink*/, bool /*has_marker*/) {}
   virtual void observe_event(NodeId /*node*/, std::string_view /*name*/) {}
   virtual void observe_message(NodeId /*sender*/, NodeId /*destination*/,
                                const Message& /*message*/, std::optional<GlobalTime> /*arrival*/) {}
@@ -81,6 +81,10 @@ class Observer {
   virtual void observe_sink_attempt(const SinkAttempt& /*attempt*/) {}
   virtual void observe_level(const LevelAttempt& /*attempt*/) {}
   virtual void observe_timecode(const TimecodeFrame& /*frame*/) {}
+  virtual void observe_assertion(NodeId /*sink*/, const EpochAssertion& /*assertion*/) {}
+  /// What one sink has recorded.
+  virtual void observe_sink_tick(NodeId /*sink*/, const ClosedTick& /*tick*/) {}
+  /// What the displays show.
   virtual void observe_tick(const ClosedTick& /*tick*/) {}
 };
 

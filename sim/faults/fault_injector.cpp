@@ -82,9 +82,13 @@ void FaultInjector::inject_random_fault(NodeId node) {
 
 NodeId FaultInjector::draw_node() {
   if (random_.draw_chance(25)) return random_.draw_element(rig_.list_nodes(Role::kPlayer));
-  if (random_.draw_chance(25)) return rig_.get_first_sink();
+  if (random_.draw_chance(25)) return draw_sink();
   const auto voter = random_.draw_element(cluster_.get_voters());
   return random_.draw_chance(50) ? cluster_.find_leader().value_or(voter) : voter;
+}
+
+NodeId FaultInjector::draw_sink() {
+  return rig_.has_sink_pairs() ? random_.draw_element(cluster_.get_sinks()) : rig_.get_first_sink();
 }
 
 NodeList FaultInjector::draw_group(NodeId member) {

@@ -41,6 +41,7 @@ class FaultInjector {
   /// Hits `node`, or a random node if the drawn kind does not apply to its role.
   void inject_random_fault(NodeId node);
   [[nodiscard]] NodeId draw_node();
+  [[nodiscard]] NodeId draw_sink();
   [[nodiscard]] NodeList draw_group(NodeId member);
   [[nodiscard]] bool is_target(Target target, NodeId node) const;
   void schedule_start(NodeId node, Duration delay);

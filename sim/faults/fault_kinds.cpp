@@ -241,7 +241,7 @@ void FaultInjector::erase_disk(NodeId node, Duration duration) {
 /// The sink must resume from one player's projection, and then meets a player without a log.
 void FaultInjector::erase_sink_without_voters(NodeId node, Duration duration) {
   crash_all_voters(node, 2 * duration);
-  erase_disk(rig_.get_first_sink(), duration / 8);
+  erase_disk(draw_sink(), duration / 8);
   crash_process(node, duration);
 }
 

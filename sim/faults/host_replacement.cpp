@@ -57,7 +57,7 @@ void Cluster::start_spare(const HostAssignment& assignment) {
   report_fault("start_spare", rig_.get_node_name(assignment.node));
   auto spare = std::make_unique<Host>(scheduler_, random_, rig_, assignment.node);
   spare->become_spare(assignment);
-  hosts_.push_back(std::exchange(hosts_[assignment.node.value], std::move(spare)));
+  hosts_.push_back(std::exchange(hosts_[rig_.get_node_index(assignment.node)], std::move(spare)));
   start_process(assignment.node);
 }
 
@@ -92,7 +92,7 @@ void FaultInjector::replace_host(NodeId node, Duration duration) {
 
 /// Some hosts then reboot and forget the replacement, so that they follow the old sink again.
 void FaultInjector::replace_sink(NodeId node, Duration duration) {
-  replace_host(rig_.get_first_sink(), duration);
+  replace_host(draw_sink(), duration);
   schedule_step(random_.draw_duration(0s, 2 * duration),
                 [this, node, duration] { reboot_group(node, duration / 4); });
 }

@@ -52,9 +52,10 @@ Rig draw_rig(Random& random) {
   return rig;
 }
 
-ShowPlan draw_plan(std::uint64_t seed) {
+ShowPlan draw_plan(std::uint64_t seed, std::size_t sink_count) {
   Random random(seed);
-  const auto rig = draw_rig(random);
+  auto rig = draw_rig(random);
+  if (sink_count > 1) add_sink_pairs(rig, sink_count);
   return {.rig = rig,
           .cluster_seed = random.draw_word(),
           .duration = (kMinTickCount * rig.frame_rate.get_period()) - kRecoveryTimeout,
@@ -114,21 +115,23 @@ Result<Coverage> run_plan(const ShowPlan& plan, std::ostream* trace) {
     }
   } catch (const std::exception& error) {
     if (tracer) tracer->write_executions();
-    return make_error("{} (at {} s; {} voters, {} surfaces, {} fps)", error.what(),
+    return make_error("{} (at {} s; {} voters, {} sinks, {} surfaces, {} fps)", error.what(),
                       format_seconds(cluster.get_time().time_since_epoch()), plan.rig.voter_count,
-                      plan.rig.surfaces.size(), format_frame_rate(plan.rig.frame_rate));
+                      plan.rig.sink_count, plan.rig.surfaces.size(),
+                      format_frame_rate(plan.rig.frame_rate));
   }
   return simulation.get_coverage();
 }
 
 }  // namespace
 
-Result<Coverage> run_random_show(std::uint64_t seed, std::ostream* trace) {
-  return run_plan(draw_plan(seed), trace);
+Result<Coverage> run_random_show(std::uint64_t seed, std::ostream* trace, std::size_t sink_count) {
+  return run_plan(draw_plan(seed, sink_count), trace);
 }
 
-Result<Coverage> run_arena_show(std::uint64_t seed, Duration duration, std::ostream* trace) {
-  return run_plan({.rig = make_rig(5, 48),
+Result<Coverage> run_arena_show(std::uint64_t seed, Duration duration, std::ostream* trace,
+                                std::size_t sink_count) {
+  return run_plan({.rig = make_rig(5, 48, sink_count),
                    .cluster_seed = seed,
                    .duration = duration,
                    .workload = {.cue_count = 2500 * duration / 3h,

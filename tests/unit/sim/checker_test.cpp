@@ -117,7 +117,7 @@ TEST_F(CheckerTest, DetectsSlowSinkRestartAndMissingReadiness) {
   cut_links({sink_}, voters_);
   cut_power({sink_});
   start_nodes({sink_});
-  timing_->observe_sink_start(true);
+  timing_->observe_sink_start(sink_, true);
   EXPECT_THAT([&] { advance_time(kCatchUpTimeout); }, is_violation("presented nothing"));
   EXPECT_THAT([&] { timing_->check_readiness(); }, is_violation("ready=false"));
 }
@@ -126,7 +126,7 @@ TEST_F(CheckerTest, DetectsWrongContent) {
   auto record = presented_record_;
   ++record.content_hash;
   HistoryChecker checker(*cluster_);
-  checker.observe_sink_start(false);
+  checker.observe_sink_start(sink_, false);
   checker.observe_tick({.tick = record.show_frame,
                         .release_index = get_status(sink_).release_index,
                         .records = {{get_on_air_player(kSurface1), Incarnation(1), record}}});

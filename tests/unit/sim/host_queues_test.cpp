@@ -14,7 +14,8 @@ class HostQueuesTest : public testing::Test {
 
   Scheduler scheduler_;
   Random random_{1};
-  Network network_{scheduler_, random_, 2};
+  Rig rig_{.voter_count = 1};
+  Network network_{scheduler_, random_, rig_};
 };
 
 TEST_F(HostQueuesTest, SentAndReceivedDatagramsShareOneQueue) {

@@ -86,13 +86,21 @@ void OpenLoopLoad::observe_tick(const ClosedTick& tick) {
 
 void OpenLoopLoad::advance_and_sample() {
   cluster_.advance_time(kReleaseSampleInterval);
-  release_times_.try_emplace(cluster_.get_host(rig_.get_arbiter()).get_status().release_index,
-                             cluster_.get_time());
+  release_times_.try_emplace(get_release_index(), cluster_.get_time());
+}
+
+LogIndex OpenLoopLoad::get_release_index() const {
+  LogIndex index;
+  for (const auto sink : cluster_.get_sinks()) {
+    const auto& host = cluster_.get_host(sink);
+    if (host.is_running()) index = std::max(index, host.get_status().release_index);
+  }
+  return index;
 }
 
 LoadResult OpenLoopLoad::run_load() {
   const auto start = cluster_.get_time();
-  const auto first_index = cluster_.get_host(rig_.get_arbiter()).get_status().release_index + 1;
+  const auto first_index = get_release_index() + 1;
   cluster_.get_network().get_queues().reset_counts();
   while (cluster_.get_time() < start + duration_) advance_and_sample();
   summarize_datagrams();
@@ -116,7 +124,7 @@ void OpenLoopLoad::summarize_datagrams() {
   const auto surface_tick_count =
       static_cast<double>(std::ssize(rig_.surfaces) * rig_.frame_rate.count_frames(duration_));
   for (const auto& [key, count] :
-       cluster_.get_network().get_queues().get_counts(rig_.get_arbiter())) {
+       cluster_.get_network().get_queues().get_counts(cluster_.get_sink_round().arbiter)) {
     const auto rate = static_cast<double>(count) / surface_tick_count;
     result_.sink_datagram_rate += rate;
     if (rate < 0.005) continue;

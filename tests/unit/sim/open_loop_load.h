@@ -58,6 +58,7 @@ class OpenLoopLoad final : private Observer {
   void observe_tick(const ClosedTick& tick) override;
   void schedule_cue(Duration delay, std::size_t console_index);
   void advance_and_sample();
+  [[nodiscard]] LogIndex get_release_index() const;
   void summarize_datagrams();
   void summarize_replies(GlobalTime start);
 

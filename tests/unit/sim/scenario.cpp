@@ -14,7 +14,8 @@ void Scenario::start_cluster(Rig rig, const std::optional<NetworkProfile>& profi
   nodes_ = cluster_->get_nodes();
   voters_ = cluster_->get_voters();
   players_ = cluster_->get_rig().list_nodes(Role::kPlayer);
-  sink_ = cluster_->get_rig().get_first_sink();
+  sinks_ = cluster_->get_sinks();
+  sink_ = sinks_.front();
   if (profile) cluster_->apply_profile(*profile);
   cluster_->start_processes();
   advance_time(kRecoveryTimeout);

@@ -55,6 +55,8 @@ class Scenario : public testing::Test, private Observer {
                      Duration duration = kForever);
 
   [[nodiscard]] NodeId get_leader() const { return cluster_->find_leader().value(); }
+  [[nodiscard]] NodeId get_arbiter() const { return cluster_->get_sink_round().arbiter; }
+  [[nodiscard]] NodeId get_witness() const { return cluster_->get_sink_round().witness; }
   [[nodiscard]] NodeList list_followers() const { return exclude_nodes(voters_, {get_leader()}); }
   [[nodiscard]] NodeList list_players(SurfaceId surface) const;
   [[nodiscard]] ClusterStatus get_status(NodeId node) const;
@@ -68,7 +70,8 @@ class Scenario : public testing::Test, private Observer {
   NodeList nodes_;
   NodeList voters_;
   NodeList players_;
-  NodeId sink_;
+  NodeList sinks_;
+  NodeId sink_;  ///< The first.
 
   ShowFrame last_tick_;
   Duration max_lateness_{};
