@@ -63,11 +63,10 @@ std::string format_scope(const Rig& rig) {
 
 SecureChannel::SecureChannel(const Key& cluster_key, const Rig& rig, NodeId id,
                              Incarnation incarnation)
-    : key_(derive_key<Key>(cluster_key, format_scope(rig))),
-      id_(id),
-      incarnation_(incarnation),
-      peers_(rig.get_node_count(),
-             Peer{FragmentAssembler(derive_key<FragmentAssembler::Key>(key_, "fragments"))}) {}
+    : key_(derive_key<Key>(cluster_key, format_scope(rig))), id_(id), incarnation_(incarnation) {
+  const Peer peer{FragmentAssembler(derive_key<FragmentAssembler::Key>(key_, "fragments"))};
+  for (const NodeId node : rig.list_nodes()) peers_.emplace(node, peer);
+}
 
 void SecureChannel::seal_message(NodeId receiver, std::string_view message, bool padded,
                                  std::string& output) {
@@ -78,13 +77,12 @@ void SecureChannel::seal_message(NodeId receiver, std::string_view message, bool
   std::string fragment;
   for (std::size_t index = 0; index < fragment_count; ++index) {
     if (fragment_count > 1)
-      fragment =
-          peers_.at(receiver.value)
-              .assembler.make_fragment(fragment, message.substr(index * kPartBytes, kPartBytes));
+      fragment = peers_.at(receiver).assembler.make_fragment(
+          fragment, message.substr(index * kPartBytes, kPartBytes));
     seal_datagram({.receiver = static_cast<std::uint16_t>(receiver.value),
                    .fragment_index = static_cast<std::uint16_t>(index),
                    .fragment_count = static_cast<std::uint16_t>(fragment_count),
-                   .receiver_incarnation = peers_.at(receiver.value).incarnation.value},
+                   .receiver_incarnation = peers_.at(receiver).incarnation.value},
                   fragment_count > 1 ? fragment : message, padded, output);
   }
 }
@@ -101,7 +99,7 @@ void SecureChannel::seal_datagram(Header header, std::string_view body, bool pad
                                   std::string& output) {
   header.sender = static_cast<std::uint16_t>(id_.value);
   header.sender_incarnation = incarnation_.value;
-  header.counter = ++peers_.at(header.receiver).sent_count;
+  header.counter = ++peers_.at(NodeId(header.receiver)).sent_count;
   header.body_bytes = static_cast<std::uint16_t>(body.size());
   const auto start = output.size();
   output.append(reinterpret_cast<const char*>(&header), sizeof header).append(body);
@@ -117,7 +115,7 @@ SecureChannel::OpenedDatagram SecureChannel::open_datagram(std::string_view data
   const auto* tag = as_bytes(datagram.substr(content.size()));
   if (crypto_verify_16(compute_tag(key_, content).data(), tag) != 0) return {};
   std::memcpy(&header, content.data(), sizeof header);
-  if (header.receiver != id_.value || header.sender >= peers_.size()) return {};
+  if (header.receiver != id_.value || !peers_.contains(NodeId(header.sender))) return {};
 
   OpenedDatagram opened{Disposition::kConsumed, NodeId(header.sender),
                         Incarnation(header.sender_incarnation)};
@@ -125,7 +123,7 @@ SecureChannel::OpenedDatagram SecureChannel::open_datagram(std::string_view data
     if (header.fragment_count > 0) opened.disposition = Disposition::kNeedsHandshake;
     return opened;
   }
-  auto& peer = peers_[header.sender];
+  auto& peer = peers_.at(NodeId(header.sender));
   if (get_host_generation(opened.incarnation) < peer.host_generation) return opened;
   const auto [window, is_new] = peer.windows.try_emplace(opened.incarnation);
   if (!window->second.accept_counter(header.counter)) return opened;
@@ -149,8 +147,9 @@ std::optional<std::string_view> SecureChannel::reassemble_message(const Header& 
   if (header.fragment_count == 1) return body;
   const FragmentAssembler::TransmissionId id(std::uint64_t{header.sender_incarnation},
                                              header.counter - header.fragment_index);
-  reassembled_ = peers_[header.sender].assembler.add_fragment(id, header.fragment_index,
-                                                              header.fragment_count, body);
+  reassembled_ =
+      peers_.at(NodeId(header.sender))
+          .assembler.add_fragment(id, header.fragment_index, header.fragment_count, body);
   return reassembled_;
 }
 

@@ -6,7 +6,6 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "model/rig.h"
 #include "wire/fragment_assembler.h"
@@ -50,7 +49,7 @@ class SecureChannel {
   [[nodiscard]] OpenedDatagram open_datagram(std::string_view datagram);
   /// Ignores the hosts of `peer` below this generation from now on.
   void set_host_generation(NodeId peer, std::int64_t generation) {
-    peers_.at(peer.value).host_generation = generation;
+    peers_.at(peer).host_generation = generation;
   }
 
  private:
@@ -80,7 +79,7 @@ class SecureChannel {
   Key key_;
   NodeId id_;
   Incarnation incarnation_;
-  std::vector<Peer> peers_;
+  std::map<NodeId, Peer> peers_;
   std::optional<std::string> reassembled_;
 };
 

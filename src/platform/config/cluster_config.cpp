@@ -43,7 +43,7 @@ Result<std::vector<NodeId>> ClusterConfig::list_local_nodes() const {
 
 std::optional<NodeId> ClusterConfig::find_node(std::string_view name) const {
   const auto match = std::ranges::find(nodes, name, &NodeConfig::name);
-  return match == nodes.end() ? std::nullopt : std::optional(NodeId(match - nodes.begin()));
+  return match == nodes.end() ? std::nullopt : std::optional(match->id);
 }
 
 std::string_view get_role_name(Role role) {

@@ -49,16 +49,18 @@ struct NodeConfig {
   /// An IPv4 address or a name, for `resolve_address`. The node binds every socket to it.
   std::string host;
   std::uint16_t cluster_port = 0;  ///< UDP for messages, and TCP for media repair.
-  std::uint16_t http_port = 0;     ///< Voters and the sink.
+  std::uint16_t http_port = 0;     ///< Voters and sinks.
   std::uint16_t osc_port = 0;      ///< Voters.
   std::filesystem::path data_directory;
   std::filesystem::path media_directory;  ///< Players.
-  std::filesystem::path marker_path;      ///< Voters and the sink.
+  std::filesystem::path marker_path;      ///< Voters and sinks.
   /// Whether a player runs the background verification pass.
   bool verify_media = true;
   /// A player's own rate, in place of a share of ClusterConfig::verify_rate.
   std::optional<std::int64_t> verify_rate;
   bool uses_tls = false;
+  /// Empty if it is unknown.
+  std::string rack;
 
   /// "http://host:port" or "https://host:port", without a trailing slash.
   [[nodiscard]] std::string get_http_url() const;
@@ -73,7 +75,7 @@ struct ClusterConfig {
   Rig rig;
   Manifest manifest;
   DirectoryProfile profile = DirectoryProfile::kComplete;
-  /// Indexed by NodeId. A node that `hosts` assigns to a spare has that spare's address.
+  /// Indexed by `Rig::get_node_index`. A node that `hosts` assigns to a spare has its address.
   std::vector<NodeConfig> nodes;
   /// Their ids start at kFirstSpareId, and are never stored or sent.
   /// They have the ports and directories of every role.
@@ -101,11 +103,12 @@ struct ClusterConfig {
   [[nodiscard]] std::size_t get_endpoint_count() const { return nodes.size() + spares.size(); }
   /// The position of a node or spare in `list_endpoints`.
   [[nodiscard]] std::size_t get_endpoint_index(NodeId endpoint) const {
-    return is_spare(endpoint) ? nodes.size() + (endpoint - kFirstSpareId) : endpoint.value;
+    return is_spare(endpoint) ? nodes.size() + (endpoint - kFirstSpareId)
+                              : rig.get_node_index(endpoint);
   }
   /// Also accepts the id of a spare.
   [[nodiscard]] const NodeConfig& get_node(NodeId node) const {
-    return is_spare(node) ? spares.at(node - kFirstSpareId) : nodes.at(node.value);
+    return is_spare(node) ? spares.at(node - kFirstSpareId) : nodes.at(rig.get_node_index(node));
   }
   [[nodiscard]] std::filesystem::path get_chunk_table_path() const {
     return directory / kChunkTableFileName;

@@ -74,11 +74,16 @@ std::optional<std::int64_t> read_rate(const TableReader& table, std::string_view
 
 std::vector<std::string_view> list_node_keys(Role role) {
   if (role == Role::kPlayer) {
-    return {"host",         "cluster_port",        "data_directory", "media_directory",
-            "verify_media", "verify_mb_per_second"};
+    return {"host",
+            "rack",
+            "cluster_port",
+            "data_directory",
+            "media_directory",
+            "verify_media",
+            "verify_mb_per_second"};
   }
-  if (role == Role::kSink) return {"host", "cluster_port", "http_port", "data_directory"};
-  return {"host", "cluster_port", "http_port", "osc_port", "data_directory"};
+  if (role == Role::kSink) return {"host", "rack", "cluster_port", "http_port", "data_directory"};
+  return {"host", "rack", "cluster_port", "http_port", "osc_port", "data_directory"};
 }
 
 /// Overrides the defaults in `node`.
@@ -87,6 +92,7 @@ NodeConfig read_node(const TableReader& table, const ClusterConfig& config, Node
   node.uses_tls = config.tls.has_value();
   node.host = table.get_string("host");
   check_host_address(table, "host", node.host);
+  if (table.contains("rack")) node.rack = table.get_text("rack");
 
   const auto read_port = [&](std::string_view key, std::uint16_t& port) {
     if (port == 0) return;
@@ -123,9 +129,33 @@ void read_spares(const TableReader& spares, ClusterConfig& config, ResourceRegis
   for (const std::string& name : spares.list_names(kMaxSpareCount)) {
     if (config.find_node(name)) spares.reject_key(name, "has the name of a node");
     const TableReader table = spares.get_table(name);
-    table.reject_unknown_keys(
-        {"host", "cluster_port", "http_port", "osc_port", "data_directory", "media_directory"});
+    table.reject_unknown_keys({"host", "rack", "cluster_port", "http_port", "osc_port",
+                               "data_directory", "media_directory"});
     config.spares.push_back(read_node(table, config, make_default_spare(config, name), registry));
+  }
+}
+
+/// Numbers the racks in the order of their first voter or sink.
+std::vector<std::size_t> number_racks(const ClusterConfig& config) {
+  std::map<std::string, std::size_t> numbers;
+  std::vector<std::size_t> racks;
+  for (const NodeId node : config.rig.list_voters_and_sinks())
+    racks.push_back(numbers.emplace(config.get_node(node).rack, numbers.size()).first->second);
+  if (numbers.size() == 1 && numbers.contains("")) return {};
+  return racks;
+}
+
+void read_surface_pairs(const TableReader& root, Rig& rig) {
+  const auto tables = root.get_tables("surfaces", kMaxSurfaceCount);
+  const auto pair_count = rig.get_pair_count();
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    rig.surfaces[index].pair = tables[index].get_integer(
+        "pair", {0, static_cast<std::int64_t>(pair_count) - 1},
+        static_cast<std::int64_t>(get_default_pair(index, tables.size(), pair_count)));
+  }
+  for (std::size_t pair = 0; pair < pair_count; ++pair) {
+    if (std::ranges::count(rig.surfaces, pair, &Surface::pair) == 0)
+      root.reject_key("surfaces", fmt::format("has no surface for sink pair {}", pair));
   }
 }
 
@@ -140,15 +170,24 @@ void read_nodes(const TableReader& root, ClusterConfig& config) {
                                          rig.voter_count));
   }
 
+  rig.sink_count = kMaxSinkCount;
+  rig.sink_count = std::max<std::size_t>(1, std::ranges::count_if(rig.list_sinks(), is_listed));
+  if (!is_valid_sink_count(rig.sink_count)) {
+    root.reject_key("nodes", fmt::format("has {} sinks; it must have 1 or an even number, named "
+                                         "sink, sink-1 and up",
+                                         rig.sink_count));
+  }
+
   std::set<std::string> names;
   for (const NodeId node : rig.list_nodes()) {
     names.insert(rig.get_node_name(node));
   }
   for (const std::string& name : nodes.list_keys()) {
     if (names.contains(name)) continue;
-    nodes.reject_key(name, fmt::format("is not a node of this rig; expected voter-0 to voter-{}, "
-                                       "sink, or a surface name followed by -a or -b",
-                                       rig.voter_count - 1));
+    nodes.reject_key(name,
+                     fmt::format("is not a node of this rig; expected voter-0 to voter-{}, "
+                                 "sink, sink-1 and up, or a surface name followed by -a or -b",
+                                 rig.voter_count - 1));
   }
   ResourceRegistry registry;
   for (const NodeId node : rig.list_nodes()) {
@@ -157,6 +196,7 @@ void read_nodes(const TableReader& root, ClusterConfig& config) {
     table.reject_unknown_keys(list_node_keys(defaults.role));
     config.nodes.push_back(read_node(table, config, defaults, registry));
   }
+  rig.racks = number_racks(config);
   if (root.contains("spares")) read_spares(root.get_table("spares"), config, registry);
 }
 
@@ -164,7 +204,7 @@ std::vector<Surface> read_surfaces(const TableReader& root) {
   std::vector<Surface> surfaces;
   std::set<std::string> names;
   for (const TableReader& table : root.get_tables("surfaces", kMaxSurfaceCount)) {
-    table.reject_unknown_keys({"name", "optional", "output_delay_frames"});
+    table.reject_unknown_keys({"name", "optional", "output_delay_frames", "pair"});
     surfaces.push_back({table.get_name("name"), table.get_boolean("optional", false),
                         table.get_integer("output_delay_frames", {0, kMaxOutputDelayFrames}, 0)});
     if (!names.insert(surfaces.back().name).second) table.reject_key("name", "is a duplicate");
@@ -202,6 +242,7 @@ void read_settings(const TableReader& root, ClusterConfig& config) {
 std::string format_node(std::string_view table_name, const NodeConfig& node) {
   std::string text = fmt::format("\n[{}.{}]\nhost = {:?}\ncluster_port = {}\n", table_name,
                                  node.name, node.host, node.cluster_port);
+  if (!node.rack.empty()) text += fmt::format("rack = {:?}\n", node.rack);
   if (node.http_port != 0) text += fmt::format("http_port = {}\n", node.http_port);
   if (node.osc_port != 0) text += fmt::format("osc_port = {}\n", node.osc_port);
   text += fmt::format("data_directory = {:?}\n", node.data_directory.string());
@@ -222,6 +263,14 @@ void check_host_address(const TableReader& table, std::string_view key, const st
 
 bool is_valid_voter_count(std::size_t voter_count) {
   return voter_count % 2 == 1 && voter_count <= kMaxVoterCount;
+}
+
+bool is_valid_sink_count(std::size_t sink_count) {
+  return sink_count == 1 || (sink_count > 0 && sink_count % 2 == 0 && sink_count <= kMaxSinkCount);
+}
+
+std::size_t get_default_pair(std::size_t index, std::size_t surface_count, std::size_t pair_count) {
+  return index * pair_count / surface_count;
 }
 
 std::int64_t get_default_lead_frames(FrameRate frame_rate) {
@@ -268,6 +317,7 @@ void read_cluster_table(const TableReader& root, ClusterConfig& config) {
   if (root.contains("tls")) config.tls = read_tls_files(root.get_table("tls"), config.directory);
   config.rig.surfaces = read_surfaces(root);
   read_nodes(root, config);
+  read_surface_pairs(root, config.rig);
   config.control = read_control_config(root, config);
 }
 
@@ -294,6 +344,7 @@ void write_cluster_file(const ClusterConfig& config) {
   for (const Surface& surface : config.rig.surfaces) {
     text += fmt::format("\n[[surfaces]]\nname = {:?}\noptional = {}\noutput_delay_frames = {}\n",
                         surface.name, surface.optional, surface.output_delay_frames);
+    if (config.rig.has_sink_pairs()) text += fmt::format("pair = {}\n", surface.pair);
   }
   text += "\n# A host is an IPv4 address or a name. Directories are relative to this file.";
   for (const NodeConfig& node : config.nodes) text += format_node("nodes", node);

@@ -25,6 +25,10 @@ inline constexpr std::int64_t kDefaultDecodeUs = 200;
 /// Rejects `key` unless `host` is an IPv4 address other than 0.0.0.0, or a name.
 void check_host_address(const TableReader& table, std::string_view key, const std::string& host);
 [[nodiscard]] bool is_valid_voter_count(std::size_t voter_count);
+[[nodiscard]] bool is_valid_sink_count(std::size_t sink_count);
+/// The pair of the surface with this index, when consecutive surfaces are divided evenly.
+[[nodiscard]] std::size_t get_default_pair(std::size_t index, std::size_t surface_count,
+                                           std::size_t pair_count);
 /// The smallest lead of at least 3 frames and 50 ms.
 [[nodiscard]] std::int64_t get_default_lead_frames(FrameRate frame_rate);
 /// The duration of one frame.

@@ -19,6 +19,7 @@ constexpr std::int64_t kVersionWithoutClusterId = 1;
 void move_node(const ClusterConfig& config, const NodeConfig& endpoint,
                const HostAssignment& assignment, NodeConfig& node) {
   node.host = endpoint.host;
+  node.rack = endpoint.rack;
   node.cluster_port = endpoint.cluster_port;
   if (node.http_port != 0) node.http_port = endpoint.http_port;
   if (node.osc_port != 0) node.osc_port = endpoint.osc_port;
@@ -120,7 +121,7 @@ std::optional<NodeId> find_assigned_node(const ClusterConfig& config, const Host
 void apply_host_table(ClusterConfig& config, const HostTable& hosts) {
   const auto endpoints = list_endpoints(config);
   for (const auto& [id, node] : std::exchange(config.replaced_nodes, {})) {
-    config.nodes[id.value] = node;
+    config.nodes[config.get_endpoint_index(id)] = node;
   }
   config.hosts = hosts;
   for (const HostAssignment& assignment : hosts.list_assignments()) {
@@ -128,7 +129,7 @@ void apply_host_table(ClusterConfig& config, const HostTable& hosts) {
     config.replaced_nodes[id] = endpoints.at(config.get_endpoint_index(id));
     const NodeId endpoint = get_assigned_endpoint(config, hosts, id);
     move_node(config, endpoints[config.get_endpoint_index(endpoint)], assignment,
-              config.nodes.at(id.value));
+              config.nodes.at(config.get_endpoint_index(id)));
   }
 }
 

@@ -19,6 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kClusterIdBytes = 8;
+constexpr std::size_t kMaxRackCount = 64;
 
 template <std::integral Integer>
 Result<> check_range(std::string_view option, Integer value, std::type_identity_t<Integer> minimum,
@@ -52,9 +53,18 @@ Result<> validate_options(const InitOptions& options) {
   if (!is_valid_voter_count(options.voter_count)) {
     return make_error("--voters is {}; it must be 1, 3 or 5", options.voter_count);
   }
+  if (!is_valid_sink_count(options.sink_count)) {
+    return make_error("--sinks is {}; it must be 1, or an even number up to {}", options.sink_count,
+                      kMaxSinkCount);
+  }
+  if (options.sink_count / 2 > std::max<std::size_t>(options.surface_count, 1)) {
+    return make_error("--sinks is {} and --surfaces is {}; each pair of sinks needs a surface",
+                      options.sink_count, options.surface_count);
+  }
   for (const Result<>& result :
        {check_range("--surfaces", options.surface_count, 1, kMaxSurfaceCount),
         validate_surface_names(options.surface_names),
+        check_range("--racks", options.rack_count, options.sink_count > 1 ? 2 : 1, kMaxRackCount),
         check_range("--spares", options.spare_count, 0, kMaxSpareCount),
         check_range("--assets", options.asset_count, 1, kMaxAssetCount),
         check_range("--media-bytes", options.media_bytes, 0, kMaxMediaBytes),
@@ -86,6 +96,14 @@ void assign_loopback_hosts(ClusterConfig& config) {
   }
 }
 
+/// Partners get adjacent racks. The voters fill the racks from the last one, so the rack of the
+/// first sink, which is the usual arbiter, has the fewest.
+std::size_t select_rack(const Rig& rig, NodeId node, std::size_t rack_count) {
+  if (rig.is_voter(node)) return rack_count - 1 - (node.value % rack_count);
+  if (rig.is_sink(node)) return rig.get_sink_index(node) % rack_count;
+  return (rig.get_surface(node).value + rig.get_slot(node)) % rack_count;
+}
+
 /// The directories of its nodes are relative paths.
 ClusterConfig make_local_config(const InitOptions& options) {
   ClusterConfig config{.cluster_id = generate_cluster_id(),
@@ -93,15 +111,18 @@ ClusterConfig make_local_config(const InitOptions& options) {
                        .split_player_cores = true};
   Rig& rig = config.rig;
   rig.voter_count = options.voter_count;
+  rig.sink_count = options.sink_count;
   rig.frame_rate = options.frame_rate;
   rig.render_window = 1us * options.render_window_us;
   rig.lead_frames = options.lead_frames.value_or(get_default_lead_frames(options.frame_rate));
   for (std::size_t index = 0; index < options.surface_count; ++index) {
     rig.surfaces.push_back({options.surface_names.empty() ? fmt::format("surface-{}", index)
                                                           : options.surface_names.at(index)});
+    rig.surfaces.back().pair = get_default_pair(index, options.surface_count, rig.get_pair_count());
   }
   for (const NodeId node : rig.list_nodes()) {
     config.nodes.push_back(make_default_node(rig, node));
+    config.nodes.back().rack = fmt::format("rack-{}", select_rack(rig, node, options.rack_count));
   }
   for (std::size_t index = 0; index < options.spare_count; ++index) {
     config.spares.push_back(make_default_spare(config, fmt::format("spare-{}", index)));

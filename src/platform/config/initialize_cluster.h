@@ -20,6 +20,8 @@ struct InitOptions {
   /// Empty for "surface-0" and up, or `surface_count` names.
   std::vector<std::string> surface_names;
   std::size_t voter_count = kMaxVoterCount;
+  std::size_t sink_count = 1;
+  std::size_t rack_count = 3;
   FrameRate frame_rate;
   std::size_t asset_count = 16;
   /// The total size of the sample assets. It is rounded up to whole frames and to their minimum.

@@ -23,10 +23,10 @@ rusage read_thread_usage() {
   return usage;
 }
 
-/// An idle endpoint has an id that no node sends to.
+/// An idle endpoint has an id that no node sends to, whose index follows those of the nodes.
 NodeContext make_context(const LocalEndpoint& endpoint) {
   const ClusterConfig& config = endpoint.config;
-  const NodeId id = endpoint.node.value_or(NodeId(config.nodes.size()));
+  const NodeId id = endpoint.node.value_or(config.rig.get_sink(config.rig.sink_count));
   std::uint64_t random_bits = 0;
   randombytes_buf(&random_bits, sizeof random_bits);
   return {.rig = config.rig,
@@ -36,7 +36,7 @@ NodeContext make_context(const LocalEndpoint& endpoint) {
           .hosts = config.hosts};
 }
 
-/// Indexed by NodeId, including that of an idle endpoint.
+/// Indexed by `Rig::get_node_index`, which also has a value for an idle endpoint.
 std::vector<sockaddr_in> list_node_addresses(const LocalEndpoint& endpoint) {
   std::vector<sockaddr_in> addresses;
   for (const NodeConfig& node : endpoint.config.nodes) {

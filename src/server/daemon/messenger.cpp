@@ -22,18 +22,19 @@ constexpr Duration kWarningInterval = 10s;
 Messenger::Messenger(NodeContext& context, const SecureChannel::Key& key,
                      std::span<const sockaddr_in> addresses, FallbackHandler fallback)
     : context_(context),
-      socket_(addresses[context.id.value], kMaxDatagramBytes),
-      deferred_socket_(get_deferred_address(addresses[context.id.value]), kMaxDatagramBytes),
+      socket_(addresses[context.rig.get_node_index(context.id)], kMaxDatagramBytes),
+      deferred_socket_(get_deferred_address(addresses[context.rig.get_node_index(context.id)]),
+                       kMaxDatagramBytes),
       channel_(key, context.rig, context.id, context.incarnation),
       fallback_(std::move(fallback)) {
   for (const auto& name : list_message_types()) datagram_counts_.push_back({name});
   if (context.rig.get_role(context.id) == Role::kVoter) {
-    auto address = addresses[context.id.value];
+    auto address = addresses[context.rig.get_node_index(context.id)];
     address.sin_port = 0;
     probe_socket_.emplace(address, kMaxDatagramBytes).enable_error_queue();
   }
-  for (const auto& address : addresses) {
-    const NodeId destination(routes_.size());
+  for (const NodeId destination : context.rig.list_nodes()) {
+    const auto& address = addresses[routes_.size()];
     routes_.push_back({{{destination, address, &socket_},
                         {destination, get_deferred_address(address), &socket_},
                         {destination, address, probe_socket_ ? &*probe_socket_ : &socket_}}});
@@ -46,7 +47,7 @@ void Messenger::move_node(const HostAssignment& assignment, const sockaddr_in& a
 }
 
 void Messenger::set_address(NodeId node, const sockaddr_in& address) {
-  for (auto& route : routes_.at(node.value)) route.address = address;
+  for (auto& route : routes_.at(context_.rig.get_node_index(node))) route.address = address;
   get_route(node, Delivery::kDeferred).address = get_deferred_address(address);
 }
 
@@ -95,7 +96,7 @@ void Messenger::handle_datagram(Node& node, std::string_view datagram, LocalTime
       break;
     case kPeerRestarted:
       // Only once: two processes at one address would otherwise exchange handshakes without end.
-      for (auto& route : routes_[sender.value]) {
+      for (auto& route : routes_[context_.rig.get_node_index(sender)]) {
         if (arrival - route.flush_time < kMaxResendAge || route.is_queued) transmit_messages(route);
         route.messages.clear();
       }

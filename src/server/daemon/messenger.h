@@ -18,7 +18,7 @@ class Messenger {
   /// Gets each datagram that the SecureChannel rejects, and returns whether it was valid.
   using FallbackHandler = std::function<bool(std::string_view datagram)>;
 
-  /// `addresses` is indexed by NodeId.
+  /// `addresses` is indexed by `Rig::get_node_index`.
   Messenger(NodeContext& context, const SecureChannel::Key& key,
             std::span<const sockaddr_in> addresses, FallbackHandler fallback = {});
 
@@ -69,11 +69,12 @@ class Messenger {
   void handle_datagram(Node& node, std::string_view datagram, LocalTime arrival, Delivery delivery);
   void transmit_messages(Route& route);
   Route& get_route(NodeId destination, Delivery delivery) {
-    return routes_.at(destination.value).at(static_cast<std::size_t>(delivery));
+    return routes_.at(context_.rig.get_node_index(destination))
+        .at(static_cast<std::size_t>(delivery));
   }
 
   NodeContext& context_;
-  /// Indexed by NodeId, then by Delivery.
+  /// Indexed like the addresses, then by Delivery.
   std::vector<std::array<Route, 3>> routes_;
   UdpSocket socket_;
   UdpSocket deferred_socket_;

@@ -67,6 +67,10 @@ void add_init_command(CLI::App& program) {
                   "A count or comma-separated names; each has two players")
       ->capture_default_str();
   command.add_option("--voters", options.voter_count, "Voters: 1, 3 or 5")->capture_default_str();
+  command.add_option("--sinks", options.sink_count, "Sinks: 1, or an even number for pairs")
+      ->capture_default_str();
+  command.add_option("--racks", options.rack_count, "Racks among which the nodes are divided")
+      ->capture_default_str();
   command
       .add_option("--frame-rate", arguments->frame_rate,
                   "Frames per second: 50, 59.94, 60000/1001, ...")

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "api/surface_json.h"
 #include "cli/commands.h"
 #include "config/endpoints.h"
 #include "maintenance/maintenance_client.h"
@@ -27,6 +28,11 @@ void print_nodes_json(const ClusterConfig& config) {
     } else {
       object["marker_path"] = node.marker_path.string();
       object["http_url"] = node.get_http_url();
+    }
+    object["rack"] = node.rack.empty() ? boost::json::value() : boost::json::value(node.rack);
+    if (node.role == Role::kSink) {
+      const SurfaceSet surfaces = config.rig.get_pair_surfaces(config.rig.get_pair(node.id));
+      object["surfaces"] = encode_surfaces(surfaces.to_vector(), config.rig);
     }
     if (node.role == Role::kVoter) object["osc_port"] = node.osc_port;
     if (const auto spare = get_assigned_endpoint(config, config.hosts, node.id); spare != node.id) {

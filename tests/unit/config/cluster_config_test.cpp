@@ -105,6 +105,7 @@ TEST_F(ClusterConfigTest, ErrorsNameTheLineAndTheKey) {
       {"{name = \"wall\", optional = true}", "", "4: surfaces must be an array of 1 to"},
       {"voter-0", "voter-1", "5: nodes.voter-1 is not a node"},
       {"[nodes.sink]", "[nodes.voter-1]\n[nodes.sink]", "5: nodes has 2 voters"},
+      {"[nodes.sink]", "[nodes.sink-1]\n[nodes.sink-2]\n[nodes.sink]", "5: nodes has 3 sinks"},
       {"127.0.0.1", "127.0.1", "6: nodes.voter-0.host is \"127.0.1\""},
       {"127.0.0.1", "0.0.0.0", "6: nodes.voter-0.host is"},
       {"127.0.0.1", "127.0.0.1:80", "6: nodes.voter-0.host is"},

@@ -45,6 +45,29 @@ TEST_F(InitializeClusterTest, CreatesTheRequestedRig) {
   }
 }
 
+TEST_F(InitializeClusterTest, DividesSurfacesAmongPairsAndNodesAmongRacks) {
+  options = {.surface_count = 5, .sink_count = 4, .asset_count = 1, .spare_count = 1};
+  const ClusterConfig config = initialize_cluster(directory, options).value();
+  const Rig& rig = config.rig;
+  EXPECT_EQ(config.find_node("sink-3"), rig.get_sink(3));
+  EXPECT_EQ(config.get_node(rig.get_sink(3)).name, "sink-3");
+  EXPECT_EQ(rig.get_pair_surfaces(1), (SurfaceSet{SurfaceId(3), SurfaceId(4)}));
+  EXPECT_THAT(rig.racks, testing::ElementsAre(0, 1, 2, 0, 1, 2, 1, 0, 2));
+  std::set<std::string> hosts{config.spares.at(0).host};
+  for (const NodeConfig& node : config.nodes) {
+    EXPECT_TRUE(hosts.insert(node.host).second);
+    if (node.role != Role::kPlayer) continue;
+    EXPECT_NE(node.rack, config.get_node(rig.get_partner(node.id)).rack);
+  }
+}
+
+TEST_F(InitializeClusterTest, RefusesSinksThatDoNotFormPairs) {
+  EXPECT_THAT(get_error({.sink_count = 0}), HasSubstr("--sinks is 0"));
+  EXPECT_THAT(get_error({.sink_count = 3}), HasSubstr("--sinks is 3"));
+  EXPECT_THAT(get_error({.surface_count = 1, .sink_count = 4}), HasSubstr("needs a surface"));
+  EXPECT_THAT(get_error({.sink_count = 2, .rack_count = 1}), HasSubstr("--racks is 1"));
+}
+
 TEST_F(InitializeClusterTest, GivesEveryPlayerValidMedia) {
   const ClusterConfig config = initialize_cluster(directory, options).value();
   for (const NodeId player : config.rig.list_nodes(Role::kPlayer)) {

@@ -12,9 +12,10 @@ namespace {
 constexpr Incarnation kIncarnation(1);
 
 std::vector<sockaddr_in> resolve_nodes(const ClusterConfig& config) {
-  std::vector<sockaddr_in> addresses(config.nodes.size());
+  std::vector<sockaddr_in> addresses;
+  addresses.reserve(config.nodes.size());
   for (const auto& node : config.nodes) {
-    addresses[node.id.value] = unwrap_result(resolve_address(node.host, node.cluster_port));
+    addresses.push_back(unwrap_result(resolve_address(node.host, node.cluster_port)));
   }
   return addresses;
 }
