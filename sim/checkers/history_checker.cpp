@@ -10,7 +10,8 @@ ClusterLogs collect_logs(const Cluster& cluster) {
   const auto get_log = [&](NodeId node) {
     return cluster.get_host(node).get_disk().get_synced_log().log;
   };
-  ClusterLogs logs{.sink = get_log(cluster.get_rig().get_first_sink())};
+  ClusterLogs logs;
+  for (const auto sink : cluster.get_rig().list_sinks()) logs.sinks.push_back(get_log(sink));
   for (const auto voter : cluster.get_voters()) logs.voters.push_back(get_log(voter));
   return logs;
 }

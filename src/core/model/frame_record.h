@@ -81,6 +81,8 @@ struct ClosedTick {
   Downtime downtime;
   /// Of the sink's pair. Zero for a single sink.
   SinkEpoch sink_epoch;
+  /// A sink of a pair presented nothing, because it did not know the release for this tick.
+  bool is_in_doubt = false;
 
   bool operator==(const ClosedTick&) const = default;
 };

@@ -1,6 +1,6 @@
 #pragma once
 
-// What the verifier is given besides the ticks. Every time is a reading of the sink's
+// What the verifier is given besides the ticks. Every time is a reading of the first sink's
 // CLOCK_MONOTONIC.
 
 #include <functional>
@@ -57,7 +57,7 @@ struct ClientHistory {
 /// The logs on the disks after the show. A missing file is an empty log.
 struct ClusterLogs {
   std::vector<Log> voters;  ///< Indexed by NodeId.
-  Log sink;
+  std::vector<Log> sinks;   ///< Indexed by Rig::get_sink_index; may be shorter.
 };
 
 /// The XXH3-64 of one media frame.

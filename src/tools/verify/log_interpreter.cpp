@@ -107,7 +107,10 @@ void LogInterpreter::add_request(StampedRequest stamped, std::optional<RefusalRe
 void LogInterpreter::apply_reschedule(const Reschedule& reschedule) {
   for (auto entry = requests_.upper_bound(logged_release_index_);
        entry != requests_.end() && entry->first <= reschedule.release_index; ++entry)
-    entry->second.is_kept = reschedule.is_release_unknown;
+    entry->second.is_kept = reschedule.sinks ? entry->first > reschedule.sinks->release.index
+                                             : reschedule.is_release_unknown;
+  if (reschedule.sinks)
+    sink_rounds_.push_back({applied_index_, reschedule.decision_frame, *reschedule.sinks});
   for (auto entry = requests_.upper_bound(reschedule.release_index); entry != requests_.end();
        ++entry) {
     auto& [index, logged] = *entry;

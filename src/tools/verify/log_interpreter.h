@@ -1,11 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <span>
 #include <vector>
 
 #include "model/log.h"
 #include "model/operation.h"
+#include "model/rig.h"
 #include "verify/report.h"
 
 namespace cuelock::verify {
@@ -47,6 +49,12 @@ struct LoggedRequest {
 /// For example: request "foh-17" at index 812.
 [[nodiscard]] std::string describe_request(const LoggedRequest& logged);
 
+struct LoggedSinkRound {
+  LogIndex index;
+  ShowFrame decision_frame;
+  SinkRound round;
+};
+
 struct ReleaseStep {
   /// The newly released timed requests that are not refused.
   std::vector<const LoggedRequest*> requests;
@@ -75,10 +83,13 @@ class LogInterpreter {
   [[nodiscard]] const std::vector<LogIndex>& get_performance_changes() const {
     return performance_changes_;
   }
-  /// Whether an entry after `index` moves `node` to another host.
-  [[nodiscard]] bool is_replaced_after(NodeId node, LogIndex index) const {
-    const auto last = last_assignment_indexes_.find(node);
-    return last != last_assignment_indexes_.end() && last->second > index;
+  /// In log order. Empty for a single sink.
+  [[nodiscard]] const std::vector<LoggedSinkRound>& get_sink_rounds() const { return sink_rounds_; }
+  /// Whether an entry after `index` moves a sink to another host.
+  [[nodiscard]] bool is_sink_replaced_after(const Rig& rig, LogIndex index) const {
+    return std::ranges::any_of(last_assignment_indexes_, [&](const auto& last) {
+      return rig.is_sink(last.first) && last.second > index;
+    });
   }
   /// Request ids are unique within one scope. It does not trust StampedRequest::request_scope.
   [[nodiscard]] std::int64_t get_request_scope(const Request& request, LogIndex index) const;
@@ -106,6 +117,7 @@ class LogInterpreter {
   /// The Outcome that decided each of those changes.
   std::vector<LogIndex> scope_starts_;
   std::vector<LogIndex> panic_indexes_;
+  std::vector<LoggedSinkRound> sink_rounds_;
   std::map<NodeId, LogIndex> last_assignment_indexes_;
   LogIndex applied_index_;
   LogIndex release_index_;

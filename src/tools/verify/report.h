@@ -160,6 +160,24 @@ struct TickFigures {
   std::vector<RecordingGap> gaps;
 };
 
+/// A round that removed a member of a sink pair.
+struct SinkExclusion {
+  std::string sink_name;
+  LogIndex log_index;
+  ShowFrame frame;
+  std::optional<ShowFrame> readmission_frame;
+};
+
+struct PairFigures {
+  std::string main_name;
+  std::string backup_name;
+  /// Of the ticks for which the displays lacked a usable output of either sink.
+  Duration non_redundant_duration{};
+  Duration max_non_redundant_duration{};
+  /// Ticks on which a display showed the backup's picture.
+  std::int64_t backup_tick_count = 0;
+};
+
 /// From the log, so they need no client history. A request that fires a chain counts as one cue.
 struct CueFigures {
   LogIndex release_index;
@@ -229,6 +247,10 @@ struct VerificationReport {
   MissFigures misses;
   std::vector<Blackout> blackouts;
   HistoryFigures history;
+  /// Empty for a single sink.
+  std::vector<PairFigures> pairs;
+  std::vector<SinkExclusion> exclusions;
+  std::size_t exclusion_count = 0;
   /// Findings that break no promise, such as a surface that was never presented.
   std::vector<std::string> warnings;
   /// The sink presented ticks that the recording lacks, so the verdict covers only a part.

@@ -83,6 +83,13 @@ std::string format_performances(const VerificationReport& report) {
                      format_performance);
 }
 
+std::string format_pair(const PairFigures& pair) {
+  return fmt::format("{} and {}: not redundant for {:.2f} s (at most {:.2f} s at once); {} from {}",
+                     pair.main_name, pair.backup_name, pair.non_redundant_duration / 1.0s,
+                     pair.max_non_redundant_duration / 1.0s,
+                     format_quantity(pair.backup_tick_count, "tick"), pair.backup_name);
+}
+
 std::string format_figures(const VerificationReport& report) {
   const TickFigures& ticks = report.ticks;
   const CueFigures& cues = report.cues;
@@ -107,6 +114,9 @@ std::string format_figures(const VerificationReport& report) {
          format_row("Deferrals", "{} (at most {} frames each)", cues.deferred_count,
                     cues.max_deferral_frames) +
          format_row("Client attempts", "{}", report.history.attempt_count) +
+         format_list("Sink pair", report.pairs, format_pair) +
+         format_list("Exclusion", report.exclusions, describe_exclusion,
+                     report.exclusion_count - report.exclusions.size()) +
          format_performances(report) + format_list("Blackout", report.blackouts, format_blackout) +
          format_list("Gap", ticks.gaps, format_gap, ticks.gap_count - ticks.gaps.size()) +
          format_list("Warning", report.warnings, std::identity());
@@ -168,6 +178,26 @@ json::array encode_blackouts(const std::vector<Blackout>& blackouts) {
   return array;
 }
 
+json::object encode_sink_figures(const VerificationReport& report) {
+  json::array pairs;
+  for (const PairFigures& pair : report.pairs) {
+    pairs.push_back({{"main", pair.main_name},
+                     {"backup", pair.backup_name},
+                     {"non_redundant_ms", pair.non_redundant_duration / 1ms},
+                     {"max_non_redundant_ms", pair.max_non_redundant_duration / 1ms},
+                     {"backup_tick_count", pair.backup_tick_count}});
+  }
+  json::array exclusions;
+  for (const auto& [sink_name, log_index, frame, readmission_frame] : report.exclusions) {
+    exclusions.push_back(
+        {{"sink", sink_name}, {"log_index", log_index.value}, {"frame", frame.value}});
+    if (readmission_frame)
+      exclusions.back().as_object()["readmission_frame"] = readmission_frame->value;
+  }
+  return {
+      {"pairs", pairs}, {"exclusion_count", report.exclusion_count}, {"exclusions", exclusions}};
+}
+
 json::object encode_cue_figures(const CueFigures& cues) {
   return {{"release_index", cues.release_index.value},
           {"released_count", cues.released_count},
@@ -204,6 +234,13 @@ std::string describe_blackout(const Blackout& blackout) {
     if (duration > 0ns) causes.push_back(fmt::format("{:.2f} s {}", duration / 1.0s, cause));
   }
   return fmt::format("{:.2f} s ({})", blackout.get_duration() / 1.0s, fmt::join(causes, ", "));
+}
+
+std::string describe_exclusion(const SinkExclusion& exclusion) {
+  const auto& readmission = exclusion.readmission_frame;
+  return fmt::format(
+      "{} in frame {}, {}", exclusion.sink_name, exclusion.frame.value,
+      readmission ? fmt::format("readmitted in frame {}", readmission->value) : "not readmitted");
 }
 
 std::string format_result(const VerificationReport& report, bool strict) {
@@ -247,6 +284,7 @@ std::string format_report_json(const VerificationReport& report, const Rig& rig,
       {"ticks", encode_tick_figures(report.ticks, rig)},
       {"cues", encode_cue_figures(report.cues)},
       {"blackouts", encode_blackouts(report.blackouts)},
+      {"sinks", encode_sink_figures(report)},
       {"misses", encode_misses(report.misses)},
       {"history", json::object{{"attempt_count", report.history.attempt_count},
                                {"retried_request_count", report.history.retried_request_count},

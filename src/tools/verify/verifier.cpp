@@ -44,10 +44,20 @@ void Verifier::begin_sink_run(SinkMarker marker) {
 }
 
 void Verifier::check_tick(const ClosedTick& tick, std::int64_t dropped_count) {
+  track_tick(tick);
+  tick_checker_.check_tick(tick, dropped_count);
+}
+
+void Verifier::check_displayed_tick(const DisplayedTick& displayed) {
+  if (displayed.follows_outage) begin_sink_run(SinkMarker::kKept);
+  track_tick(displayed.tick);
+  tick_checker_.check_tick(displayed.tick, displayed.dropped_count, &displayed);
+}
+
+void Verifier::track_tick(const ClosedTick& tick) {
   if (std::exchange(is_new_sink_run_, false)) sink_run_starts_.insert(tick.tick);
   last_tick_ = tick.tick;
   track_sink_clock(tick);
-  tick_checker_.check_tick(tick, dropped_count);
 }
 
 void Verifier::track_sink_clock(const ClosedTick& tick) {
@@ -95,7 +105,7 @@ void Verifier::report_missing_frame_logs() {
   const bool has_first_sink_run =
       first_tick && first_tick->value <= evidence_.rig.frame_rate.count_frames(kMaxFirstTickDelay);
   if (!has_first_sink_run &&
-      interpreter_.is_replaced_after(evidence_.rig.get_first_sink(), performance.start_index)) {
+      interpreter_.is_sink_replaced_after(evidence_.rig, performance.start_index)) {
     add_cause(
         "the sink was replaced, and its former host has their frame logs; deployment.md says how "
         "to add them");

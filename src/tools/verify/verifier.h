@@ -30,12 +30,15 @@ class Verifier {
   void begin_sink_run(SinkMarker marker = SinkMarker::kPossiblyLost);
   /// The recorder dropped the `dropped_count` ticks before `tick`.
   void check_tick(const ClosedTick& tick, std::int64_t dropped_count = 0);
+  /// Replaces the two functions above in a rig with sink pairs.
+  void check_displayed_tick(const DisplayedTick& displayed);
   /// Call it once, after the last tick.
   [[nodiscard]] VerificationReport finish_report();
   /// Visits the requests that the report covers, in log order. Call it after `finish_report`.
   void visit_requests(const RequestObserver& observe_request) const;
 
  private:
+  void track_tick(const ClosedTick& tick);
   void track_sink_clock(const ClosedTick& tick);
   void report_missing_frame_logs();
   void report_empty_recording();

@@ -192,9 +192,9 @@ void SampleShow::execute_cue(int index, int frame, int last_tick) {
 }
 
 VerificationReport SampleShow::verify_show() const {
-  ClusterLogs logs{std::vector(rig.voter_count, make_log(operations))};
+  ClusterLogs logs{std::vector(rig.voter_count, make_log(operations)), {Log()}};
   for (const auto& [node, log] : replaced_logs) {
-    (node < rig.voter_count ? logs.voters[node] : logs.sink) = log;
+    (node < rig.voter_count ? logs.voters[node] : logs.sinks[0]) = log;
   }
   Verifier verifier({rig, logs, get_media_digest, history, stalls});
   for (const auto& [number, tick] : ticks) {

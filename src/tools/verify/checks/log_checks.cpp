@@ -34,8 +34,11 @@ LogIndex find_logged_release(const Log& log) {
         release_index = std::max(release_index, reschedule_index);
       }
     } else if (const auto* reschedule = std::get_if<Reschedule>(&operation)) {
-      if (!reschedule->is_release_unknown)
+      if (reschedule->sinks) {
+        release_index = std::max(release_index, reschedule->sinks->release.index);
+      } else if (!reschedule->is_release_unknown) {
         release_index = std::max(release_index, reschedule->release_index);
+      }
       reschedule_index = index;
       round_release_index = reschedule->release_index;
     }
@@ -183,12 +186,21 @@ void count_cue(const LoggedRequest& logged, const LogInterpreter& interpreter,
 
 const Log& select_authoritative_log(const ClusterLogs& logs) {
   CUELOCK_INVARIANT(!logs.voters.empty());
-  const Log& voter_log = *std::ranges::max_element(logs.voters, {}, &Log::get_last_position);
-  return std::ranges::max(voter_log, logs.sink, {}, &Log::get_last_position);
+  const Log* latest = &*std::ranges::max_element(logs.voters, {}, &Log::get_last_position);
+  for (const Log& log : logs.sinks) {
+    if (log.get_last_position() > latest->get_last_position()) latest = &log;
+  }
+  return *latest;
+}
+
+LogIndex find_last_sink_index(const ClusterLogs& logs) {
+  LogIndex index;
+  for (const Log& log : logs.sinks) index = std::max(index, log.get_last_index());
+  return index;
 }
 
 LogIndex find_stored_release(const ClusterLogs& logs) {
-  return std::max(logs.sink.get_last_index(), find_logged_release(select_authoritative_log(logs)));
+  return std::max(find_last_sink_index(logs), find_logged_release(select_authoritative_log(logs)));
 }
 
 LogIndex find_majority_index(const ClusterLogs& logs) {
@@ -205,7 +217,10 @@ void check_log_agreement(const VerifierInput& evidence, VerificationReport& repo
   const Log& authoritative = select_authoritative_log(evidence.logs);
   for (const NodeId node : evidence.rig.list_voters_and_sinks()) {
     const Role role = evidence.rig.get_role(node);
-    const Log& log = role == Role::kSink ? evidence.logs.sink : evidence.logs.voters.at(node.value);
+    const auto& logs = role == Role::kSink ? evidence.logs.sinks : evidence.logs.voters;
+    const std::size_t index = role == Role::kSink ? evidence.rig.get_sink_index(node) : node.value;
+    if (index >= logs.size()) continue;
+    const Log& log = logs[index];
     const LogIndex common_index = find_last_common_index(log, authoritative);
     if (is_divergent(log, role, authoritative, common_index)) {
       report.add_violation(Check::kLogsDiverge,

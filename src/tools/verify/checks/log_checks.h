@@ -12,6 +12,9 @@ namespace cuelock::verify {
 /// The most up-to-date log. By Raft's leader completeness it has every committed entry.
 [[nodiscard]] const Log& select_authoritative_log(const ClusterLogs& logs);
 
+/// Sinks store only released entries.
+[[nodiscard]] LogIndex find_last_sink_index(const ClusterLogs& logs);
+
 /// The highest release that the logs prove. The sink's last ticks may prove a higher one.
 [[nodiscard]] LogIndex find_stored_release(const ClusterLogs& logs);
 

@@ -17,7 +17,6 @@ bool has_valid_epoch(const ClassifiedRecord& classified, std::size_t slot, const
 
 const ClassifiedRecord* SurfaceChecker::check_tick(Records records, const ExpectedFrame& expected,
                                                    bool stalled, TickDefects& defects) {
-  const ClassifiedRecord* presented = nullptr;
   for (const ClassifiedRecord* classified : records) {
     if (classified->verdict == Verdict::kStaleEpoch) {
       ++report_.ticks.stale_epoch_count;
@@ -28,14 +27,9 @@ const ClassifiedRecord* SurfaceChecker::check_tick(Records records, const Expect
     } else if (classified->verdict == Verdict::kPresented) {
       ++report_.ticks.presented_count;
       check_content(*classified, expected, defects);
-      if (presented == nullptr) {
-        presented = classified;
-      } else {
-        add_violation(Check::kSeveralPresented, expected.frame, *classified,
-                      "is not the only presented record of its surface");
-      }
     }
   }
+  const ClassifiedRecord* presented = find_presented_record(records, expected.frame);
   if (presented == nullptr) {
     check_blank_tick(records, expected, stalled);
     return nullptr;
@@ -45,6 +39,28 @@ const ClassifiedRecord* SurfaceChecker::check_tick(Records records, const Expect
   fence_ = {presented->record.epoch, presented->incarnation};
   fence_known_ = true;
   blank_ = {};
+  return presented;
+}
+
+void SurfaceChecker::check_fence(Records records, ShowFrame tick) {
+  if (const ClassifiedRecord* presented = find_presented_record(records, tick)) {
+    check_epoch(*presented, tick);
+    fence_ = {presented->record.epoch, presented->incarnation};
+  }
+  forget_fence();
+}
+
+const ClassifiedRecord* SurfaceChecker::find_presented_record(Records records, ShowFrame tick) {
+  const ClassifiedRecord* presented = nullptr;
+  for (const ClassifiedRecord* classified : records) {
+    if (classified->verdict != Verdict::kPresented) continue;
+    if (presented == nullptr) {
+      presented = classified;
+    } else {
+      add_violation(Check::kSeveralPresented, tick, *classified,
+                    "is not the only presented record of its surface");
+    }
+  }
   return presented;
 }
 
@@ -154,7 +170,9 @@ void SurfaceChecker::check_resumption(const ClassifiedRecord& presented, ShowFra
     return;
   }
   if (blank_.tick_count > 0) report_blank_interval(blank_.tick_count);
-  const bool takeover = fence_ && fence_known_ && presented.record.epoch != fence_->epoch;
+  const bool takeover = fence_ && fence_known_ &&
+                        (has_source_changed_ ? presented.incarnation != fence_->holder
+                                             : presented.record.epoch != fence_->epoch);
   const bool slow_takeover = takeover && blank_.delivered_count > kMaxTakeoverBlankTicks &&
                              blank_.tick_count - blank_.delivered_count <= kMaxTakeoverBlankTicks;
   const bool dark = blank_.tick_count > kMaxTakeoverBlankTicks && !slow_takeover;
@@ -192,6 +210,7 @@ void SurfaceChecker::report_blank_interval(std::int64_t tick_count) {
 
 void SurfaceChecker::add_violation(Check check, ShowFrame tick, const ClassifiedRecord& classified,
                                    const std::string& description) {
+  if (view_ == SurfaceView::kDisplay) return;
   report_.add_violation(check, "tick {}: the record of {} {}", tick.value,
                         rig_.get_node_name(classified.player), description);
 }

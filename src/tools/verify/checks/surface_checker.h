@@ -2,11 +2,15 @@
 
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "verify/checks/defect_counter.h"
 #include "verify/reference/reference_timeline.h"
 
 namespace cuelock::verify {
+
+/// A display's records are a selection of its sinks', whose own checkers report their violations.
+enum class SurfaceView : std::uint8_t { kSink, kDisplay };
 
 /// Follows one surface from tick to tick: its content, its lease and its blank intervals.
 class SurfaceChecker {
@@ -14,13 +18,17 @@ class SurfaceChecker {
   using Records = std::span<const ClassifiedRecord* const>;
 
   /// `rig` and `report` must outlive the checker.
-  SurfaceChecker(const Rig& rig, SurfaceId surface, VerificationReport& report)
-      : rig_(rig), surface_(surface), report_(report) {}
+  SurfaceChecker(const Rig& rig, SurfaceId surface, VerificationReport& report, SurfaceView view)
+      : rig_(rig), surface_(surface), report_(report), view_(view) {}
 
   /// Checks this surface's `records` of one tick, adds to `defects`, and returns the presented
   /// record, or null. `stalled` means that a host stall may have delayed the records.
   const ClassifiedRecord* check_tick(Records records, const ExpectedFrame& expected, bool stalled,
                                      TickDefects& defects);
+  /// Replaces `check_tick` for an output whose content no display could show.
+  void check_fence(Records records, ShowFrame tick);
+  /// The sink of the next presented record. Two sinks' epochs are unrelated.
+  void set_source(NodeId sink) { has_source_changed_ = std::exchange(source_, sink) != sink; }
   /// The sink restarted or ticks are missing, so the fence may have changed unobserved.
   void forget_fence() { fence_known_ = false; }
   /// The rig was running before the first tick, or after the last, so blanks there are defects.
@@ -39,6 +47,8 @@ class SurfaceChecker {
  private:
   void check_content(const ClassifiedRecord& classified, const ExpectedFrame& expected,
                      TickDefects& defects);
+  /// Null if the surface was blank.
+  const ClassifiedRecord* find_presented_record(Records records, ShowFrame tick);
   void check_epoch(const ClassifiedRecord& presented, ShowFrame tick);
   void check_blank_tick(Records records, const ExpectedFrame& expected, bool stalled);
   void check_resumption(const ClassifiedRecord& presented, ShowFrame tick);
@@ -58,6 +68,9 @@ class SurfaceChecker {
   const Rig& rig_;
   SurfaceId surface_;
   VerificationReport& report_;
+  SurfaceView view_;
+  NodeId source_;
+  bool has_source_changed_ = false;
   /// The epoch and the sender of the last presented record.
   std::optional<Fence> fence_;
   bool fence_known_ = false;

@@ -20,8 +20,11 @@ TickChecker::TickChecker(const VerifierInput& evidence, LogInterpreter& interpre
       all_defects_(evidence.rig.surfaces.size()),
       defects_outside_stalls_(evidence.rig.surfaces.size()) {
   for (const SurfaceId surface : evidence.rig.get_all_surfaces().to_vector()) {
-    surfaces_.emplace_back(evidence.rig, surface, report);
+    surfaces_.emplace_back(
+        evidence.rig, surface, report,
+        evidence.rig.has_sink_pairs() ? SurfaceView::kDisplay : SurfaceView::kSink);
   }
+  if (evidence.rig.has_sink_pairs()) pairs_.emplace(evidence.rig, report);
 }
 
 void TickChecker::begin_sink_run() {
@@ -29,7 +32,8 @@ void TickChecker::begin_sink_run() {
   presentation_.begin_sink_run();
 }
 
-void TickChecker::check_tick(const ClosedTick& tick, std::int64_t dropped_count) {
+void TickChecker::check_tick(const ClosedTick& tick, std::int64_t dropped_count,
+                             const DisplayedTick* displayed) {
   advance_release(tick.release_index);
   if (!report_.is_selected(tick.tick)) {
     // The tick may bound a gap that extends into the selected performance.
@@ -40,7 +44,12 @@ void TickChecker::check_tick(const ClosedTick& tick, std::int64_t dropped_count)
   if (sink_restarted_) ++report_.ticks.sink_run_count;
   const Duration period = evidence_.rig.frame_rate.get_period();
   const LocalTime start = tick.presented_at - tick.lateness;
-  const bool stalled = stalls_.measure_overlap({start - (kStallReachTicks * period), start}) > 0ns;
+  bool stalled = stalls_.measure_overlap({start - (kStallReachTicks * period), start}) > 0ns;
+  if (displayed != nullptr) {
+    // A late tick is blank on a display.
+    stalled = check_pairs(*displayed,
+                          stalled || stalls_.measure_overlap({start, start + period}) > period / 2);
+  }
 
   track_rig_restart(tick);
   TickDefects defects;
@@ -67,6 +76,15 @@ void TickChecker::check_tick(const ClosedTick& tick, std::int64_t dropped_count)
   defects_outside_stalls_.add_tick(defects, presented, stalled || is_startup);
   blackouts_.add_tick({tick.tick, presented.empty() || defects.late, stalled && !defects.late,
                        presentation_.is_muted_by_restart()});
+}
+
+bool TickChecker::check_pairs(const DisplayedTick& displayed, bool stalled) {
+  for (std::size_t surface = 0; surface < surfaces_.size(); ++surface) {
+    if (const auto source = displayed.sources[surface]) surfaces_[surface].set_source(*source);
+  }
+  PairChecker& pairs = pairs_.value();
+  pairs.check_outputs(displayed, timeline_.compute_frame(displayed.tick.tick), stalled);
+  return stalled && pairs.can_stall_explain_blanks(displayed);
 }
 
 void TickChecker::track_rig_restart(const ClosedTick& tick) {
@@ -121,6 +139,7 @@ void TickChecker::finish_recording(LogIndex release_index) {
   advance_release(release_index);
   interpreter_.apply_unreleased_entries();
   blackouts_.finish_recording();
+  if (pairs_) pairs_->finish_recording(interpreter_);
   const SurfaceSet dark_surfaces = finish_surfaces();
   report_.ticks.defects = all_defects_.get_counts(dark_surfaces);
   report_.ticks.defects_outside_stalls = defects_outside_stalls_.get_counts(dark_surfaces);
@@ -212,8 +231,9 @@ void TickChecker::advance_release(LogIndex release_index) {
   const ReleaseStep step = interpreter_.release_entries(release_index);
   for (const LoggedRequest* logged : step.requests) {
     if (!last_presented_tick_ || logged->stamped.assigned_frame > *last_presented_tick_) continue;
-    // The successor of a lost sink releases the kept entries before its first tick.
-    if (logged->is_kept && sink_restarted_) {
+    // The successor of a lost sink releases the kept entries before its first tick, unless it
+    // was already presenting.
+    if (logged->is_kept && (sink_restarted_ || pairs_)) {
       late_kept_entries_[logged->position.index] = *last_presented_tick_;
     } else {
       report_.add_violation(Check::kReleasedLate,
@@ -230,7 +250,7 @@ std::optional<Duration> TickChecker::measure_outage(const ClosedTick& tick,
   constexpr Duration kMinClockPause = 500ms;
   // Another host has an unrelated monotonic clock. A reboot only makes the difference smaller.
   if (!last_close_time_ || tick.downtime.clock_skipped ||
-      interpreter_.is_replaced_after(evidence_.rig.get_first_sink(), last_release_index_))
+      interpreter_.is_sink_replaced_after(evidence_.rig, last_release_index_))
     return std::nullopt;
   const Duration outage = tick.presented_at - *last_close_time_;
   if (outage - missing_count * evidence_.rig.frame_rate.get_period() < kMinClockPause)

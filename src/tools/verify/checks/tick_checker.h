@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "verify/checks/blackout_tracker.h"
+#include "verify/checks/pair_checker.h"
 #include "verify/checks/presentation_index.h"
 #include "verify/checks/stall_index.h"
 #include "verify/checks/surface_checker.h"
@@ -18,7 +19,9 @@ class TickChecker {
               VerificationReport& report);
 
   void begin_sink_run();
-  void check_tick(const ClosedTick& tick, std::int64_t dropped_count);
+  /// With sink pairs, `tick` is that of `displayed`.
+  void check_tick(const ClosedTick& tick, std::int64_t dropped_count,
+                  const DisplayedTick* displayed = nullptr);
   /// Applies the rest of the log. `release_index` may include releases after the last tick.
   void finish_recording(LogIndex release_index);
   [[nodiscard]] bool has_presented_frame() const { return last_presented_tick_.has_value(); }
@@ -40,6 +43,8 @@ class TickChecker {
                                                        std::int64_t missing_count) const;
   void check_order(const ClosedTick& closed, std::int64_t dropped_count, TickDefects& defects);
   void group_records(const ClosedTick& tick);
+  /// Returns whether a host stall, if `stalled`, explains the blank surfaces of `displayed`.
+  bool check_pairs(const DisplayedTick& displayed, bool stalled);
   /// Returns the presented surfaces.
   SurfaceSet check_surfaces(const ClosedTick& tick, bool stalled, TickDefects& defects);
   void check_cut_offs(const ClosedTick& tick, const TickDefects& defects);
@@ -55,6 +60,7 @@ class TickChecker {
   PresentationIndex presentation_;
   BlackoutTracker blackouts_;
   std::vector<SurfaceChecker> surfaces_;
+  std::optional<PairChecker> pairs_;
   std::vector<std::vector<const ClassifiedRecord*>> records_by_surface_;
   DefectCounter all_defects_;
   DefectCounter defects_outside_stalls_;

@@ -28,7 +28,8 @@ Result<Log> read_node_log(const NodeConfig& node, DamageList& damage) {
 /// The logs of a running cluster are copied one after another, the sink's first. A later copy may
 /// thus have entries that the earlier ones lack only because they did not exist yet.
 void truncate_to_common_time(ClusterLogs& logs) {
-  const LogIndex last = std::max(verify::find_majority_index(logs), logs.sink.get_last_index());
+  const LogIndex last =
+      std::max(verify::find_majority_index(logs), verify::find_last_sink_index(logs));
   for (Log& log : logs.voters) log.truncate_after(std::min(last, log.get_last_index()));
 }
 
@@ -69,7 +70,7 @@ Result<ClusterLogs> read_cluster_logs(const ClusterConfig& config, DamageList& d
     if (node.role == Role::kPlayer) continue;
     auto log = read_node_log(node, damage);
     if (!log) return tl::unexpected(log.error());
-    (node.role == Role::kSink ? logs.sink : logs.voters.emplace_back()) = std::move(*log);
+    (node.role == Role::kSink ? logs.sinks : logs.voters).push_back(std::move(*log));
   }
   if (config.profile == DirectoryProfile::kArchive) truncate_to_common_time(logs);
   return logs;

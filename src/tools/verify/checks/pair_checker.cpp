@@ -1,0 +1,131 @@
+#include "verify/checks/pair_checker.h"
+
+#include <algorithm>
+
+#include "verify/checks/stall_index.h"
+
+namespace cuelock::verify {
+
+PairChecker::PairChecker(const Rig& rig, VerificationReport& report)
+    : rig_(rig), report_(report), non_redundant_counts_(rig.get_pair_count()) {
+  for (const NodeId sink : rig.list_sinks()) {
+    SinkState& state = sinks_.emplace_back();
+    for (const SurfaceId surface : rig.get_pair_surfaces(rig.get_pair(sink)).to_vector())
+      state.surfaces.try_emplace(surface, rig, surface, state.report, SurfaceView::kSink);
+  }
+  for (std::size_t pair = 0; pair < rig.get_pair_count(); ++pair) {
+    report.pairs.push_back({.main_name = rig.get_node_name(rig.get_sink(2 * pair)),
+                            .backup_name = rig.get_node_name(rig.get_sink((2 * pair) + 1))});
+  }
+}
+
+void PairChecker::check_outputs(const DisplayedTick& displayed, const ExpectedFrame& expected,
+                                bool stalled) {
+  for (const SinkTick& output : displayed.outputs)
+    check_output(output, displayed, expected, stalled);
+  count_redundancy(displayed);
+}
+
+void PairChecker::check_output(const SinkTick& output, const DisplayedTick& displayed,
+                               const ExpectedFrame& expected, bool stalled) {
+  SinkState& state = sinks_[rig_.get_sink_index(output.sink)];
+  const ClosedTick& tick = output.tick;
+  const auto previous = std::exchange(state.last_tick, tick.tick);
+  // A sink logs no tick while it is not a member, so only a repeated tick is out of order.
+  if (previous >= tick.tick) {
+    state.report.add_violation(Check::kTickOutOfOrder, "tick {} follows tick {}", tick.tick.value,
+                               previous->value);
+  }
+  if (tick.lateness > rig_.frame_rate.get_period()) state.last_late_tick = tick.tick;
+
+  std::map<SurfaceId, std::vector<const ClassifiedRecord*>> records_by_surface;
+  for (const ClassifiedRecord& classified : tick.records) {
+    if (rig_.is_player(classified.player) &&
+        state.surfaces.contains(rig_.get_surface(classified.player))) {
+      records_by_surface[rig_.get_surface(classified.player)].push_back(&classified);
+    } else {
+      state.report.add_violation(
+          Check::kDamagedRecording,
+          "tick {} has a record of node {}, which is not a player of this pair", tick.tick.value,
+          classified.player.value);
+    }
+  }
+  for (auto& [surface, checker] : state.surfaces) {
+    if (output.is_first_of_run || previous != tick.tick - 1) checker.forget_fence();
+    if (!output.is_current || tick.is_in_doubt) {
+      checker.check_fence(records_by_surface[surface], tick.tick);
+      continue;
+    }
+    // The limit on a takeover's blank ticks applies to the display.
+    TickDefects unused_defects;
+    checker.check_tick(records_by_surface[surface], expected,
+                       stalled || displayed.sources[surface.value], unused_defects);
+  }
+}
+
+bool PairChecker::can_stall_explain_blanks(const DisplayedTick& displayed) const {
+  std::vector<bool> is_explained(rig_.get_pair_count());
+  for (const SinkTick& output : displayed.outputs) {
+    // The partner's stall can cause doubt, but not lateness or a missing record.
+    const bool was_stalled = sinks_[rig_.get_sink_index(output.sink)].last_late_tick >=
+                             displayed.tick.tick - kStallReachTicks;
+    const auto pair = rig_.get_pair(output.sink);
+    if (output.is_current && output.tick.is_in_doubt && !was_stalled) return false;
+    is_explained[pair] = is_explained[pair] || output.is_current || was_stalled;
+  }
+  return std::ranges::count(is_explained, false) == 0;
+}
+
+void PairChecker::count_redundancy(const DisplayedTick& displayed) {
+  std::vector<int> current_counts(rig_.get_pair_count());
+  for (const SinkTick& output : displayed.outputs) {
+    const auto pair = rig_.get_pair(output.sink);
+    if (output.is_current && !output.tick.is_in_doubt) ++current_counts[pair];
+    if (output.sink != rig_.get_sink(2 * pair) &&
+        std::ranges::count(displayed.sources, output.sink) > 0)
+      ++report_.pairs[pair].backup_tick_count;
+  }
+  for (std::size_t pair = 0; pair < current_counts.size(); ++pair) {
+    PairFigures& figures = report_.pairs[pair];
+    auto& interval_count = non_redundant_counts_[pair];
+    interval_count = current_counts[pair] == 2 ? 0 : interval_count + 1;
+    const Duration period = rig_.frame_rate.get_period();
+    if (interval_count > 0) figures.non_redundant_duration += period;
+    figures.max_non_redundant_duration =
+        std::max(figures.max_non_redundant_duration, interval_count * period);
+  }
+}
+
+void PairChecker::finish_recording(const LogInterpreter& interpreter) {
+  for (const NodeId sink : rig_.list_sinks()) {
+    for (const auto& [check, found] : sinks_[rig_.get_sink_index(sink)].report.violations) {
+      const auto count = report_.violations[check].count + found.count;
+      for (const std::string& example : found.examples)
+        report_.add_violation(check, "{}: {}", rig_.get_node_name(sink), example);
+      report_.violations[check].count = count;
+    }
+  }
+  report_exclusions(interpreter);
+}
+
+void PairChecker::report_exclusions(const LogInterpreter& interpreter) {
+  const SinkRound* previous = nullptr;
+  std::map<NodeId, std::size_t> open_exclusions;
+  for (const auto& [index, frame, round] : interpreter.get_sink_rounds()) {
+    for (const NodeId sink : rig_.list_sinks()) {
+      const SinkMember* member = round.find_member(sink);
+      const SinkMember* former = previous != nullptr ? previous->find_member(sink) : nullptr;
+      if (former != nullptr && (member == nullptr || member->id != former->id) &&
+          report_.is_selected(index) && report_.exclusion_count++ < kMaxListedEvents) {
+        open_exclusions[sink] = report_.exclusions.size();
+        report_.exclusions.push_back({rig_.get_node_name(sink), index, frame});
+      }
+      if (member == nullptr) continue;
+      if (const auto open = open_exclusions.extract(sink))
+        report_.exclusions[open.mapped()].readmission_frame = frame;
+    }
+    previous = &round;
+  }
+}
+
+}  // namespace cuelock::verify
