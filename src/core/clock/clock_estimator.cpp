@@ -42,6 +42,13 @@ void ClockEstimator::add_sample(const ClockSample& sample) {
   }
 }
 
+void ClockEstimator::change_source(const ClockSample& sample) {
+  // The new source continues an estimate with an error like this one's.
+  const auto time = sample.local_time;
+  *this = ClockEstimator({time, to_show_time(time), 2 * get_error(time)});
+  rate_anchor_ = sample;
+}
+
 bool ClockEstimator::is_consistent(const ClockSample& sample) const {
   return std::chrono::abs(sample.show_time - to_show_time(sample.local_time)) <=
          sample.error + get_error(sample.local_time);

@@ -27,6 +27,9 @@ class ClockEstimator {
   explicit ClockEstimator(const ClockSample& first) : reference_(first), rate_anchor_(first) {}
 
   void add_sample(const ClockSample& sample);
+  /// Another host continues the show time, at its own rate, and `sample` is the first of it. The
+  /// estimate is continuous.
+  void change_source(const ClockSample& sample);
   /// False if the bounds of `sample` and of the estimate exclude each other.
   [[nodiscard]] bool is_consistent(const ClockSample& sample) const;
 

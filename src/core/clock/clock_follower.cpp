@@ -38,6 +38,21 @@ ClockBound decode_marker(const Marker& marker) {
 
 }  // namespace
 
+std::vector<NodeId> list_pair_players(const Rig& rig, NodeId sink) {
+  auto players = rig.list_nodes(Role::kPlayer);
+  std::erase_if(players, [&](NodeId player) {
+    return rig.surfaces[rig.get_surface(player).value].pair != rig.get_pair(sink);
+  });
+  return players;
+}
+
+ClockFollower::ClockFollower(NodeContext& context, ClockBound bound, const ClockEstimator& estimate,
+                             ClockSource source)
+    : ClockFollower(context, bound) {
+  estimate_ = estimate;
+  source_ = source;
+}
+
 ClockFollower::ClockFollower(NodeContext& context, ClockBound stored_bound,
                              MarkerStore* marker_store)
     : context_(context),
@@ -58,13 +73,14 @@ void ClockFollower::answer_probe(const Origin& origin, const ClockProbe& probe,
     reply.received_at = estimate_->to_show_time(origin.arrival);
     reply.sent_at = estimate_->to_show_time(context_.now);
     reply.error = estimate_->get_error(context_.now);
+    reply.source = source_;
   } else if (marker_store_ != nullptr) {
     if (const auto marker = marker_store_->read_marker())
       reply.marked_bound = decode_marker(*marker);
   }
   context_.send_message(origin.node, reply);
-  // The sink probes only while it restarts, and its clock may then step.
-  if (context_.rig.is_sink(origin.node)) start_settling();
+  // The clock of a sink that restarts may step.
+  if (context_.rig.is_sink(origin.node) && !probe.is_periodic) start_settling();
 }
 
 void ClockFollower::start_settling() {
@@ -91,20 +107,38 @@ bool ClockFollower::accept_slow_sample(const ClockSample& sample) {
   return context_.now - *first_slow_sample_time_ >= kAccurateSampleTimeout;
 }
 
+bool ClockFollower::is_outdated(const ClockReply& reply, bool from_sink) const {
+  const auto& bound = reply.bound;
+  if (bound.sink_generation != bound_.sink_generation)
+    return bound.sink_generation < bound_.sink_generation;
+  if (estimate_ && reply.source.rank < source_.rank) return true;
+  // Only the source can return to an era that precedes one which it has not heard of.
+  const bool is_source = from_sink && (!context_.rig.has_sink_pairs() || !estimate_ ||
+                                       reply.source.rank > source_.rank);
+  return !is_source && bound.era < bound_.era;
+}
+
 void ClockFollower::receive_reply(const Origin& origin, const ClockReply& reply) {
   const bool from_sink = context_.rig.is_sink(origin.node);
   if (from_sink && reply.bound.era == bound_.era && !reply.bound.precedes(bound_))
     bound_.merge_presented_tick(reply.bound);
-  if (!reply.locked || reply.prober != context_.incarnation) return;
-  if (from_sink ? reply.bound.sink_generation < bound_.sink_generation
-                : reply.bound.precedes(bound_))
+  if (!reply.locked || reply.prober != context_.incarnation || is_outdated(reply, from_sink))
     return;
 
   const auto sample = make_clock_sample(reply, origin.arrival);
   std::ranges::rotate(round_trips_, round_trips_.begin() + 1);
   round_trips_.back() = std::min(2 * (sample.error - reply.error), kMaxRoundTrip);
-  context_.round_trip = std::ranges::min(round_trips_);
+  if (!context_.rig.is_sink(context_.id)) context_.round_trip = std::ranges::min(round_trips_);
   const bool same_era = estimate_ && reply.bound.era == bound_.era;
+  // Within a rank the source changes when the arbiter restarts, which the sinks learn first.
+  const bool is_current_source = from_sink || reply.source.rank > source_.rank;
+  if (same_era && is_current_source) {
+    if (reply.source.incarnation != source_.incarnation) {
+      estimate_->change_source(sample);
+      settling_sample_count_ = 0;
+    }
+    source_ = reply.source;
+  }
   const bool is_consistent = same_era && estimate_->is_consistent(sample);
   const bool can_lock = sample.error <= context_.rig.frame_rate.get_period() / 2;
   if (can_lock) first_slow_sample_time_.reset();
@@ -117,12 +151,13 @@ void ClockFollower::receive_reply(const Origin& origin, const ClockReply& reply)
     return;
   }
   const bool is_better =
-      from_sink || !same_era || sample.error < estimate_->get_error(context_.now);
+      is_current_source || !same_era || sample.error < estimate_->get_error(context_.now);
   if (!is_better) return;
   settling_sample_count_ = 0;
   if (!can_lock && !accept_slow_sample(sample)) return;
   if (estimate_) context_.record_event("clock_stepped");
   estimate_.emplace(sample);
+  source_ = reply.source;
   bound_.copy_era(reply.bound);
 }
 
@@ -134,7 +169,31 @@ void ClockFollower::merge_bound(const ClockBound& bound) {
   settling_sample_count_ = 0;
 }
 
+std::vector<NodeId> ClockFollower::list_preferred_sinks() const {
+  const auto& rig = context_.rig;
+  if (rig.is_player(context_.id)) return rig.list_sinks(rig.get_surface(context_.id));
+  if (estimate_ && rig.is_sink(arbiter_) && arbiter_ != context_.id) return {arbiter_};
+  auto sinks = rig.list_sinks();
+  std::erase(sinks, context_.id);
+  return sinks;
+}
+
+void ClockFollower::probe_fallback_nodes() {
+  const auto& rig = context_.rig;
+  const auto index = context_.id.value + ++fallback_count_;
+  const auto probe_one = [&](const std::vector<NodeId>& nodes) {
+    if (!nodes.empty() && nodes[index % nodes.size()] != context_.id)
+      context_.send_message(nodes[index % nodes.size()], ClockProbe{context_.now, true});
+  };
+  probe_one(rig.list_nodes(Role::kVoter));
+  if (rig.has_sink_pairs() && !rig.is_player(context_.id)) probe_one(rig.list_sinks());
+  // Without voters, only the players may connect a sink to the source.
+  if (rig.is_sink(context_.id)) probe_one(list_pair_players(rig, context_.id));
+}
+
 void ClockFollower::poll() {
+  if (arbiter_ != context_.sink_round.arbiter) start_settling();
+  arbiter_ = context_.sink_round.arbiter;
   if (estimate_)
     renew_clock_bound(bound_, estimate_->to_show_time(context_.now), context_.wall_time);
   if (estimate_ && marker_store_ != nullptr) marker_store_->write_marker(encode_marker(bound_));
@@ -144,12 +203,10 @@ void ClockFollower::poll() {
     interval = kWaitingProbeInterval;
   if (context_.now >= last_probe_time_ + interval) {
     last_probe_time_ = context_.now;
-    context_.send_message(context_.rig.get_arbiter(), ClockProbe{context_.now},
-                          settling ? Delivery::kUrgent : Delivery::kDeferred);
-    if (context_.now - last_sink_reply_time_ > kUnansweredProbeLimit * interval) {
-      const NodeId voter((context_.id.value + ++fallback_count_) % context_.rig.voter_count);
-      if (voter != context_.id) context_.send_message(voter, ClockProbe{context_.now});
-    }
+    context_.multicast_message(list_preferred_sinks(), ClockProbe{context_.now, true},
+                               settling ? Delivery::kUrgent : Delivery::kDeferred);
+    if (context_.now - last_sink_reply_time_ > kUnansweredProbeLimit * interval)
+      probe_fallback_nodes();
   }
   if (settling) context_.wake_at(last_probe_time_ + interval);
 }

@@ -8,12 +8,19 @@
 
 namespace cuelock {
 
-/// The show clock of a voter or player. It follows the sink, or the voters while the sink is
-/// unreachable, and holds its rate without either.
+/// The players whose records `sink` presents.
+[[nodiscard]] std::vector<NodeId> list_pair_players(const Rig& rig, NodeId sink);
+
+/// The show clock of every node but the source. A player follows the sinks of its surface, and any
+/// other node the arbiter. It asks other nodes while those are unreachable, and holds its rate
+/// without any.
 class ClockFollower {
  public:
   /// A player has no disk, and keeps the era and the last presented tick in `marker_store`.
   ClockFollower(NodeContext& context, ClockBound stored_bound, MarkerStore* marker_store = nullptr);
+  /// Continues the estimate of a sink.
+  ClockFollower(NodeContext& context, ClockBound bound, const ClockEstimator& estimate,
+                ClockSource source);
 
   void answer_probe(const Origin& origin, const ClockProbe& probe,
                     RecoveryState recovery_state = RecoveryState::kEmpty,
@@ -37,6 +44,7 @@ class ClockFollower {
   }
   [[nodiscard]] std::optional<ShowFrame> get_frame_at(LocalTime time) const;
   [[nodiscard]] const ClockBound& get_bound() const { return bound_; }
+  [[nodiscard]] const ClockSource& get_source() const { return source_; }
   /// The current error bound of the estimate.
   [[nodiscard]] std::optional<Duration> get_error() const {
     const auto* estimate = get_estimate();
@@ -44,6 +52,10 @@ class ClockFollower {
   }
 
  private:
+  /// Whether `reply` has an earlier era or a lower rank than the estimate.
+  [[nodiscard]] bool is_outdated(const ClockReply& reply, bool from_sink) const;
+  [[nodiscard]] std::vector<NodeId> list_preferred_sinks() const;
+  void probe_fallback_nodes();
   void count_settling_sample(LocalTime probe_sent_at);
   /// Whether a voter without an estimate must settle for a sample that is too slow for a player.
   [[nodiscard]] bool accept_slow_sample(const ClockSample& sample);
@@ -52,6 +64,8 @@ class ClockFollower {
   ClockBound bound_;
   MarkerStore* marker_store_;
   std::optional<ClockEstimator> estimate_;
+  ClockSource source_;
+  NodeId arbiter_ = context_.sink_round.arbiter;
   /// Present while probes are frequent: the consecutive round trips that confirmed the estimate.
   std::optional<int> settling_sample_count_ = 0;
   /// The arrival of the first such sample since the last accurate one.

@@ -1,18 +1,15 @@
 #pragma once
 
-#include <map>
 #include <optional>
-#include <set>
 
-#include "clock/clock_estimator.h"
-#include "consensus/quorum.h"
+#include "clock/clock_follower.h"
+#include "clock/clock_search.h"
 #include "model/frame_record.h"
-#include "model/node.h"
 
 namespace cuelock {
 
-/// The sink's show clock, which defines show time: its monotonic clock plus an offset that is
-/// chosen once, at start.
+/// A sink's show clock. That of a single sink or of the arbiter is the *source*, which defines show
+/// time: its monotonic clock plus a constant offset. Every other sink follows the arbiter.
 class ReferenceClock {
  public:
   /// `marked_time` is the start of the tick in the sink's marker, if it has one.
@@ -21,11 +18,15 @@ class ReferenceClock {
 
   void answer_probe(const Origin& origin, const ClockProbe& probe);
   void receive_reply(const Origin& origin, const ClockReply& reply);
-  /// The part of `receive_reply` that neither takes the time nor counts towards a quorum.
-  void receive_bound(NodeId sender, const ClockReply& reply);
+  /// Like `receive_reply`, but it neither starts the clock nor counts towards a quorum.
+  void receive_bound(const Origin& origin, const ClockReply& reply);
+  /// No call both stops and starts the clock.
   void poll();
-  /// Starts a new era if the running clock is before `reached_time`, and returns whether it did.
+  /// Starts a new era if this is the source and it is before `reached_time`, and returns whether it
+  /// did.
   [[nodiscard]] bool skip_past(ShowTime reached_time);
+  /// Lets the arbiter of the adopted round start the era that the round names, once.
+  void permit_era_start() { permitted_era_ = context_.sink_round.era; }
   void set_presented_tick(ShowFrame tick, LogPosition release) {
     bound_.presented_time = context_.rig.frame_rate.get_frame_start(tick);
     bound_.presented_release = release;
@@ -37,78 +38,77 @@ class ReferenceClock {
   /// The downtime that ends before `tick`. It is empty in later calls. Requires `is_running()`.
   [[nodiscard]] Downtime take_downtime(ShowFrame tick);
 
+  /// The clock of a pair's sink stops when its era ends, until it has the time of the next one.
   [[nodiscard]] bool is_running() const { return running_; }
-  /// Becomes false before the clock runs if a node knows of a later tick or era than the marker.
-  [[nodiscard]] bool has_marked_time() const { return marked_time_.has_value(); }
+  /// It runs and, with sink pairs, in the era that the adopted round names.
+  [[nodiscard]] bool is_locked() const;
+  /// With sink pairs: no node has supplied the time of that era, and this sink may not start it.
+  [[nodiscard]] bool needs_era() const {
+    return !running_ && !may_start_era() && search_->has_failed();
+  }
+  /// Becomes false before a single sink's clock runs if a node knows of a later tick or era than
+  /// the marker.
+  [[nodiscard]] bool has_marked_time() const {
+    return context_.rig.has_sink_pairs() || search_->get_marked_time();
+  }
   /// True once a voter has shown, after the start, that the trusted marker was stale.
   [[nodiscard]] bool is_marker_refuted() const { return is_marker_stale_; }
   /// True if the marker or another node has outlived the previous sink process.
-  [[nodiscard]] bool is_show_in_progress() const { return marked_time_ || best_sample_; }
+  [[nodiscard]] bool is_show_in_progress() const { return is_show_in_progress_; }
   /// True if a node that kept running has supplied the time.
-  [[nodiscard]] bool is_inherited() const { return best_sample_.has_value(); }
+  [[nodiscard]] bool is_inherited() const { return search_->get_sample().has_value(); }
   [[nodiscard]] bool is_first_start() const { return !is_inherited() && bound_.era == ShowTime(); }
-  [[nodiscard]] const ClockBound& get_bound() const { return bound_; }
-
-  /// These two require `is_running()`.
-  [[nodiscard]] ShowTime to_show_time(LocalTime time) const {
-    return ShowTime(time.time_since_epoch() + offset_);
+  [[nodiscard]] const ClockBound& get_bound() const {
+    return running_ ? bound_ : search_->get_bound();
   }
-  [[nodiscard]] LocalTime to_local_time(ShowTime time) const {
-    return LocalTime(time.time_since_epoch() - offset_);
+
+  /// These three require `is_running()`. The current time never decreases: after a correction
+  /// backwards, it is constant until the estimate has reached it again.
+  [[nodiscard]] ShowTime to_show_time(LocalTime time) const;
+  [[nodiscard]] LocalTime to_local_time(ShowTime time) const;
+  /// The bound of the difference to the source.
+  [[nodiscard]] Duration get_error() const {
+    return follower_ ? follower_->get_error().value() : Duration();
   }
 
  private:
-  [[nodiscard]] bool is_collection_complete();
-  [[nodiscard]] bool is_best_sample_unusable() const;
-  void discard_unusable_sample();
-  void discard_stale_marker();
-  [[nodiscard]] bool proves_marker_stale(const ClockBound& bound) const;
-  [[nodiscard]] bool is_marker_confirmed() const;
-  [[nodiscard]] bool may_trust_marker();
+  [[nodiscard]] bool may_start_era() const { return permitted_era_ == context_.sink_round.era; }
+  [[nodiscard]] std::optional<ShowTime> find_start_time();
+  [[nodiscard]] ShowTime estimate_show_time(LocalTime time) const;
+  void start_clock(ShowTime start_time);
+  void stop_clock();
+  void set_time(ShowTime time);
+  /// Becomes the source or a follower, as the adopted round says.
+  void update_role();
+  void follow_reply(const Origin& origin, const ClockReply& reply);
   void check_late_reply(NodeId sender, const ClockReply& reply);
-  [[nodiscard]] bool is_latest_era_known() const;
-  [[nodiscard]] std::optional<ShowTime> choose_start_time();
-  [[nodiscard]] std::vector<ShowTime> list_extrapolations() const;
-  [[nodiscard]] bool has_voter_quorum() const;
-  void probe_nodes();
 
   NodeContext& context_;
+  /// Always set. It is complete while the clock runs.
+  std::optional<ClockSearch> search_;
+  /// As stored, or when the clock last stopped.
+  ClockBound previous_bound_;
   ClockBound bound_;
-  /// Of any era. A node that has missed the latest one may have been the last to store a limit.
-  ShowTime highest_limit_;
-  /// Of any era of this host's sinks. A stale marker starts an era before it.
-  ShowTime highest_presented_time_;
-  ShowTime stored_limit_;
-  std::optional<ShowTime> marked_time_;
+  std::optional<LogPosition> permitted_era_;
 
   /// If the clock has started from an unconfirmed marker: the voters that have not answered yet.
   VoterSet unchecked_voters_;
   bool is_marker_stale_ = false;
 
   bool running_ = false;
+  /// Applies without `follower_`.
   Duration offset_{};
+  /// Set, with an estimate, while another sink is the source.
+  std::optional<ClockFollower> follower_;
+  ClockSource source_;
+  /// The reading before the follower's last correction.
+  ClockSample last_reading_;
+
+  bool is_show_in_progress_ = false;
   /// No earlier sink presented a frame that starts after this time.
   std::optional<ShowTime> downtime_start_;
   bool has_skipped_ = false;
   ShowTime previous_presented_time_;
-
-  /// Extrapolates the sample of the latest known era whose bound, widened by its age, is tightest.
-  std::optional<ClockEstimator> best_sample_;
-  /// The part of that bound that its sender reported.
-  Duration sender_error_{};
-  /// Whether the last reply of each node had the time.
-  std::map<NodeId, bool> answered_nodes_;
-  /// Each `ClockReply::extrapolated_time` of the latest known era, minus the local time.
-  std::map<NodeId, Duration> extrapolated_offsets_;
-  GrantedVotes answered_voters_;
-  VoterSet voters_with_bound_;
-  /// The senders of a `ClockReply::marked_bound`, and whether one of those proves the marker stale.
-  std::set<NodeId> marked_players_;
-  bool has_newer_player_checkpoint_ = false;
-  bool recovery_forced_ = false;
-  LocalTime first_reply_time_ = kDistantFuture;
-  std::int64_t collection_probe_count_ = 0;
-  LocalTime next_probe_time_ = kDistantPast;
 };
 
 }  // namespace cuelock

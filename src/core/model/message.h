@@ -27,7 +27,8 @@ struct ClockBound {
   ShowTime era;
   /// A show time that the clock has not reached.
   ShowTime limit;
-  /// The host generation of the last sink that has kept the clock in `era`.
+  /// The host generation of the last sink that has kept the clock in `era`. For sink pairs, see
+  /// `to_sink_generation`.
   std::int64_t sink_generation = 0;
   /// Show time 0 of `era` on the wall clock of the node's own host.
   std::optional<WallTime> wall_origin;
@@ -316,6 +317,12 @@ struct SinkCommandReply {
 /// From a voter, all its registers. From the sink, those that the receiver may lack.
 struct RegisterUpdate {
   std::vector<RegisterWrite> writes;
+  /// Set if `writes` are all the registers of a pair's sink: the round that it has adopted.
+  std::optional<LogPosition> round;
+  /// That sink is a member with every write that was acknowledged before it joined.
+  bool is_merged = false;
+  /// The receiver answers with all its registers.
+  bool is_query = false;
 };
 
 // Feed: any node to any node.
@@ -391,8 +398,17 @@ struct MediaReport {
 
 // Clock: any node to any node.
 
+/// With sink pairs: the clock from which an estimate derives.
+struct ClockSource {
+  /// The round in which that sink was the arbiter.
+  LogPosition rank;
+  Incarnation incarnation;
+};
+
 struct ClockProbe {
   LocalTime sent_at;
+  /// False from a sink whose clock is starting or has skipped.
+  bool is_periodic = false;
 };
 
 struct ClockReply {
@@ -411,7 +427,9 @@ struct ClockReply {
   /// The result of `extrapolate_era` for `bound`.
   std::optional<ShowTime> extrapolated_time;
   /// From a player without the time: the era and the last tick that its previous process knew of.
+  /// From a sink without the time: the tick in its marker.
   std::optional<ClockBound> marked_bound;
+  ClockSource source;
 };
 
 using Message =

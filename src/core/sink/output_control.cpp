@@ -45,17 +45,24 @@ RefusalReason OutputControl::execute_command(const SinkCommand& command) {
   return is_in_effect() ? RefusalReason::kNone : RefusalReason::kSuperseded;
 }
 
-void OutputControl::receive_update(NodeId voter, const RegisterUpdate& update) {
+void OutputControl::receive_update(NodeId sender, const RegisterUpdate& update) {
   merge_writes(update.writes);
-  merged_voters_.set(voter.value);
+  if (context_.rig.has_sink_pairs()) exchange_.observe_update(sender, update);
+  if (!context_.rig.is_voter(sender)) return;
+  merged_voters_.set(sender.value);
   if (auto writes = store_.get_registers().list_writes(); writes != update.writes)
-    context_.send_message(voter, RegisterUpdate{std::move(writes)});
+    context_.send_message(sender, RegisterUpdate{std::move(writes)});
+}
+
+void OutputControl::poll() {
+  if (context_.rig.has_sink_pairs()) exchange_.poll();
 }
 
 void OutputControl::merge_writes(std::span<const RegisterWrite> writes) {
   const auto previous_mute = store_.get_mute();
   auto changes = store_.merge_writes(writes);
-  if (auto mute = store_.get_registers().get_write(context_.id); is_mute_of_lost_era(mute)) {
+  if (auto mute = store_.get_registers().get_write(context_.rig.get_mute_register());
+      is_mute_of_lost_era(mute)) {
     // The outputs of this era are black from now on, so a new host must keep the mute.
     mute.version = mute.version.add_duration(1ns);
     std::ranges::copy(store_.merge_writes({&mute, 1}), std::back_inserter(changes));
@@ -65,8 +72,11 @@ void OutputControl::merge_writes(std::span<const RegisterWrite> writes) {
     context_.record_event(store_.get_mute() == MuteState::kOff ? "restored" : "muted");
   switcher_.update_drains();
   sync_deadline_ = context_.now + kSyncTimeout;
-  context_.multicast_message(context_.rig.list_nodes(Role::kVoter),
-                             RegisterUpdate{std::move(changes)});
+  auto nodes = context_.rig.list_nodes(Role::kVoter);
+  for (const NodeId sink : context_.rig.list_pair_sinks(context_.rig.get_pair(context_.id))) {
+    if (sink != context_.id) nodes.push_back(sink);
+  }
+  context_.multicast_message(nodes, RegisterUpdate{std::move(changes)});
 }
 
 bool OutputControl::is_mute_of_lost_era(const RegisterWrite& mute) const {
@@ -90,11 +100,13 @@ void OutputControl::observe_clock_start() {
   // versions of that era, and a new host must not undo them by repeating the write. It does end the
   // mere mute of such an era, which its predecessor may have started after the replacement.
   const bool is_new_era = get_current_version().time == bound.era;
+  // Every sink makes the same write.
+  const auto target = context_.rig.get_mute_register();
   const auto is_later_command = [&](const RegisterWrite& write) {
-    return write.target == context_.id && write.version.era > bound.era && !is_era_start(write);
+    return write.target == target && write.version.era > bound.era && !is_era_start(write);
   };
   if (is_new_era || std::ranges::none_of(store_.get_registers().list_writes(), is_later_command))
-    merge_writes(std::array{RegisterWrite{context_.id, version, value, context_.id}});
+    merge_writes(std::array{RegisterWrite{target, version, value, target}});
   for (const auto& [verb, player, arrival] : std::exchange(unversioned_commands_, {}))
     merge_writes(writer_.make_writes(verb, player, arrival, get_current_version()));
 }

@@ -2,6 +2,7 @@
 
 #include "clock/reference_clock.h"
 #include "model/register_writer.h"
+#include "sink/register_exchange.h"
 #include "sink/sink_store.h"
 #include "sink/switcher.h"
 
@@ -18,11 +19,17 @@ class OutputControl {
   [[nodiscard]] RefusalReason submit_command(SinkVerb verb, NodeId player, Arrival arrival);
   /// For a voter's command. A repeated one gets the same reply and is not executed again.
   [[nodiscard]] SinkCommandReply receive_command(Incarnation sender, const SinkCommand& command);
-  void receive_update(NodeId voter, const RegisterUpdate& update);
+  void receive_update(NodeId sender, const RegisterUpdate& update);
+  /// Call it in each poll of the sink, also without a clock.
+  void poll();
   /// Must precede the first tick of the process and of each era.
   void observe_clock_start();
 
   [[nodiscard]] bool has_merged_copy(NodeId voter) const { return merged_voters_[voter.value]; }
+  /// With sink pairs: this member has every write that was acknowledged before it joined.
+  [[nodiscard]] bool is_merged() const {
+    return !context_.rig.has_sink_pairs() || exchange_.is_merged();
+  }
   /// Whether a restart could still undo the last command. A failing disk delays it only briefly.
   [[nodiscard]] bool is_sync_pending();
 
@@ -44,6 +51,7 @@ class OutputControl {
   const ReferenceClock& clock_;
   Switcher& switcher_;
   RegisterWriter writer_{context_, store_.get_registers()};
+  RegisterExchange exchange_{context_, store_};
   /// The commands from before the clock started. The write of each follows every
   /// known one, and is repeated with its show time as soon as that is known.
   std::vector<UnversionedCommand> unversioned_commands_;

@@ -55,7 +55,7 @@ void Sink::handle_clock_reply(const Origin& origin, const ClockReply& reply) {
   if (context_.rig.get_role(origin.node) != Role::kVoter || control_.has_merged_copy(origin.node)) {
     clock_.receive_reply(origin, reply);
   } else {
-    clock_.receive_bound(origin.node, reply);
+    clock_.receive_bound(origin, reply);
   }
 }
 
@@ -104,6 +104,7 @@ void Sink::poll() {
   }
   const bool was_running = clock_.is_running();
   clock_.poll();
+  control_.poll();
   if (!was_running && log_.store.get_marked_tick() && !clock_.has_marked_time())
     log_.store.discard_marker();
   log_.feed.poll(log_.store.get_release());

@@ -90,7 +90,7 @@ void SinkCommandClient::write_unversioned_commands(RegisterVersion current_versi
     }
     registers_.merge_writes(writer_.make_writes(verb, player, arrival, version));
   }
-  send_registers();
+  send_registers(context_.rig.list_sinks());
 }
 
 void SinkCommandClient::receive_reply(Incarnation sink, const SinkCommandReply& reply) {
@@ -111,7 +111,7 @@ void SinkCommandClient::receive_reply(Incarnation sink, const SinkCommandReply& 
 void SinkCommandClient::observe_sink(Incarnation sink, const SinkStatus& status) {
   sink_generation_ = std::max(sink_generation_, get_host_generation(sink));
   if (status.register_digest == registers_.digest) return;
-  send_registers();
+  send_registers(context_.rig.list_sinks());
   // The sink may not hear this voter.
   replicate_registers();
 }
@@ -128,8 +128,13 @@ void SinkCommandClient::observe_clock_reply(const Origin& origin, const ClockRep
   round_trips_.add_sample(round_trip - (reply.sent_at - reply.received_at));
 }
 
-void SinkCommandClient::send_registers() {
-  context_.send_message(context_.rig.get_arbiter(), RegisterUpdate{registers_.list_writes()});
+void SinkCommandClient::receive_update(NodeId sender, const RegisterUpdate& update) {
+  registers_.merge_writes(update.writes);
+  if (update.is_query) send_registers({sender});
+}
+
+void SinkCommandClient::send_registers(const std::vector<NodeId>& sinks) {
+  context_.multicast_message(sinks, RegisterUpdate{registers_.list_writes()});
 }
 
 void SinkCommandClient::replicate_registers() {
@@ -186,7 +191,7 @@ void SinkCommandClient::send_queued_commands(const LateMutePolicy& decide_late_m
   if (first.panic_time)
     first.command.panic_frame = clock_.get_frame_at(*first.panic_time).value_or(ShowFrame());
   first.command.max_release_index = decision == kSend ? std::nullopt : std::optional(commit_index);
-  if (decision != kWait) context_.send_message(context_.rig.get_arbiter(), first.command);
+  if (decision != kWait) context_.multicast_message(context_.rig.list_sinks(), first.command);
   if (queue_.size() == 1) return;
   // The versions keep the order, so no command needs to wait for a mute that may never be sent.
   if (decision != kSend) {
@@ -201,7 +206,7 @@ void SinkCommandClient::send_queued_commands(const LateMutePolicy& decide_late_m
     if (mute == queue_.rend() - 1) return;
     auto registers = registers_;
     registers.merge_writes(mute->command.writes);
-    context_.send_message(context_.rig.get_arbiter(), RegisterUpdate{registers.list_writes()});
+    context_.multicast_message(context_.rig.list_sinks(), RegisterUpdate{registers.list_writes()});
   }
 }
 

@@ -34,7 +34,8 @@ class SinkCommandClient {
   void observe_sink(Incarnation sink, const SinkStatus& status);
   /// A reply that is too slow to set the clock can still date commands.
   void observe_clock_reply(const Origin& origin, const ClockReply& reply);
-  void send_registers();
+  void receive_update(NodeId sender, const RegisterUpdate& update);
+  void send_registers(const std::vector<NodeId>& sinks);
   /// Call it while the sink, which otherwise passes each write on to every voter, is silent.
   void replicate_registers();
   void poll(const LateMutePolicy& decide_late_mute, LogIndex commit_index);

@@ -72,11 +72,11 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
             command_client_.receive_reply(origin.incarnation, reply);
           },
           [&](const RegisterUpdate& update) {
-            store_.get_hard_state().registers.merge_writes(update.writes);
+            command_client_.receive_update(origin.node, update);
           },
           [&](const ClockProbe& probe) {
-            // The sink probes only while it starts.
-            if (context_.rig.is_sink(origin.node)) command_client_.send_registers();
+            if (context_.rig.is_sink(origin.node) && !probe.is_periodic)
+              command_client_.send_registers({origin.node});
             clock_.answer_probe(origin, probe, raft_.get_clock_recovery_state(),
                                 context_.now < forced_until_);
           },

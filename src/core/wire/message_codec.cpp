@@ -67,7 +67,7 @@ CUELOCK_SCHEMA(SinkStatus, release, term, presenting, frame_log_failing, surface
                release_margin, register_digest, misses, cue_log_failing)
 CUELOCK_SCHEMA(SinkCommand, verb, player, writes, sequence, max_release_index, panic_frame)
 CUELOCK_SCHEMA(SinkCommandReply, sender, sequence, refusal)
-CUELOCK_SCHEMA(RegisterUpdate, writes)
+CUELOCK_SCHEMA(RegisterUpdate, writes, round, is_merged, is_query)
 // The entries come first, so that retransmissions share a prefix; see FragmentAssembler.
 CUELOCK_SCHEMA(FeedUpdate, slice, projection, target, release, continued, report_request, sent_at,
                defers_holds)
@@ -81,9 +81,10 @@ CUELOCK_SCHEMA(PlayerReport, held, release, rendered_frame, record, echo, round_
 CUELOCK_SCHEMA(Fence, epoch, holder)
 CUELOCK_SCHEMA(FenceUpdate, fence)
 CUELOCK_SCHEMA(RecordRequest, frame)
-CUELOCK_SCHEMA(ClockProbe, sent_at)
+CUELOCK_SCHEMA(ClockSource, rank, incarnation)
+CUELOCK_SCHEMA(ClockProbe, sent_at, is_periodic)
 CUELOCK_SCHEMA(ClockReply, prober, probe_sent_at, locked, received_at, sent_at, error, bound,
-               recovery_state, recovery_forced, extrapolated_time, marked_bound)
+               recovery_state, recovery_forced, extrapolated_time, marked_bound, source)
 
 CUELOCK_SCHEMA(CueKey, frame, index)
 CUELOCK_SCHEMA(CueHistory, cue_sequence, hash)
