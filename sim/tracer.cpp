@@ -195,6 +195,27 @@ std::string format_message(const MediaReport& report) {
   return fmt::format("MediaReport players={}", report.players.size());
 }
 
+std::string format_message(const MemberUpdate& update) {
+  const auto& state = update.state;
+  const auto doubt_frame = state.doubts.find_first_frame().value_or(ShowFrame(-1));
+  return fmt::format(
+      "MemberUpdate {}->{} round={} release={} held={} doubt={} permitted={} proposal={} closed={} "
+      "sealed={} repeat={}",
+      update.sender.value, update.receiver.value, format_position(update.round),
+      state.release.index.value, state.held.index.value, doubt_frame.value,
+      update.permitted_index.value, state.proposal.index.value, state.is_closed, state.is_sealed,
+      update.is_repeat);
+}
+
+std::string format_message(const SinkProbe& /*probe*/) {
+  return "SinkProbe";
+}
+
+std::string format_message(const SinkObservation& observation) {
+  return fmt::format("SinkObservation silent={:b} steady={:b}", observation.silent_sinks,
+                     observation.steady_sinks);
+}
+
 std::string format_command(const MediaSwitch& media) {
   return "media " + format_media_version(media.version);
 }

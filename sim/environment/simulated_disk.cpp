@@ -49,6 +49,7 @@ Result<std::optional<Segment>> SimulatedDisk::read_next_segment(SegmentNumber mi
 
 void SimulatedDisk::write_marker(const std::optional<Marker>& marker) {
   marker_ = marker;
+  if (!marker) member_marker_.clear();
   is_marker_outdated_ = is_marker_outdated_ && marker;
 }
 

@@ -30,6 +30,8 @@ class SimulatedDisk final : public Disk {
   }
   [[nodiscard]] std::optional<Marker> read_marker() override { return marker_; }
   void write_marker(const std::optional<Marker>& marker) override;
+  [[nodiscard]] std::string read_member_marker() override { return member_marker_; }
+  void write_member_marker(std::string_view bytes) override { member_marker_ = bytes; }
   [[nodiscard]] MemoryPageStore& get_page_store() override { return page_store_; }
 
   /// The write in progress is dropped, or stays in the cache: readable, but not yet durable.
@@ -88,6 +90,7 @@ class SimulatedDisk final : public Disk {
   /// Identifies the current process, so that the completion of an earlier one's write is ignored.
   std::uint64_t exit_count_ = 0;
   std::optional<Marker> marker_;
+  std::string member_marker_;
   bool is_marker_outdated_ = false;
 
   Duration min_delay_{};

@@ -244,10 +244,13 @@ std::optional<NodeId> Leader::find_successor(LogIndex commit_index) const {
   });
 }
 
-std::optional<NodeId> Leader::find_fast_follower(LogIndex commit_index) const {
+std::optional<NodeId> Leader::find_fast_follower(LogIndex commit_index, VoterSet voters,
+                                                 bool needs_fast_link) const {
   // A successor with a slow disk would hand back.
-  return find_current_follower(commit_index, [](const Progress& progress) {
-    return progress.has_fast_sink_link && progress.sync_duration < kSlowSyncDuration;
+  return find_current_follower(commit_index, [&](const Progress& progress) {
+    return voters[&progress - progress_.data()] &&
+           (progress.has_fast_sink_link || !needs_fast_link) &&
+           progress.sync_duration < kSlowSyncDuration;
   });
 }
 

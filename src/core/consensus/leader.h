@@ -34,7 +34,9 @@ class Leader {
   /// An up-to-date follower with a much faster disk, if this voter's disk is slow.
   [[nodiscard]] std::optional<NodeId> find_successor(LogIndex commit_index) const;
   /// An up-to-date follower with a fast link to the sink.
-  [[nodiscard]] std::optional<NodeId> find_fast_follower(LogIndex commit_index) const;
+  [[nodiscard]] std::optional<NodeId> find_fast_follower(LogIndex commit_index,
+                                                         VoterSet voters = ~VoterSet(),
+                                                         bool needs_fast_link = true) const;
 
  private:
   /// What one incarnation of a voter has reported.

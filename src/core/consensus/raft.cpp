@@ -215,6 +215,16 @@ void Raft::poll_leader(Leader& leader) {
   }
 }
 
+void Raft::offer_leadership(VoterSet voters) {
+  const auto* leader = std::get_if<Leader>(&role_);
+  if (leader == nullptr || voters.none()) return;
+  if (const auto follower = leader->find_fast_follower(commit_index_, voters,
+                                                       sink_round_trips_.is_fast(context_.now))) {
+    context_.record_event("placement_handover");
+    hand_over(*follower);
+  }
+}
+
 void Raft::hand_over(NodeId successor) {
   context_.send_message(successor, Handover{store_.get_term()});
   step_down();

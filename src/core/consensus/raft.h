@@ -30,6 +30,8 @@ class Raft {
   /// Becomes a follower if `term` is higher than this voter's.
   void observe_term(Term term);
   void step_down();
+  /// A leader hands over to one of `voters` that has its log, and no slower disk or link.
+  void offer_leadership(VoterSet voters);
   void observe_unreachable(NodeId node);
   void observe_clock_reply(const Origin& origin, const ClockReply& reply);
   /// Merges released entries that come from the sink. Requires that there is no leader.

@@ -17,7 +17,9 @@ std::vector<NodeId> list_fallback_sources(const Rig& rig, NodeId id) {
     std::ranges::copy(rig.list_sinks(rig.get_surface(id)), std::back_inserter(sources));
     sources.push_back(rig.get_partner(id));
   } else {
-    std::ranges::copy(rig.list_nodes(Role::kPlayer), std::back_inserter(sources));
+    for (const auto node : rig.list_nodes()) {
+      if (node != id && !rig.is_voter(node)) sources.push_back(node);
+    }
     sources.push_back(sources.front());
   }
   return sources;

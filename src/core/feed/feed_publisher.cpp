@@ -16,13 +16,14 @@ constexpr std::size_t kMaxUnheldPushBytes = kDatagramPayloadBudget / 4;
 
 }  // namespace
 
-LogIndex send_entries(NodeContext& context, NodeId destination, const Log& log, LogIndex after,
-                      LogPosition target, LogPosition release, bool sends_rest) {
+LogIndex send_entries(NodeContext& context, std::span<const NodeId> destinations, const Log& log,
+                      LogIndex after, LogPosition target, LogPosition release, bool sends_rest) {
   auto batch = log.copy_batch(after, target.index);
   const auto last_index = batch.back().get_last_index();
   for (auto& slice : batch) {
     const bool continued = &slice != &batch.back() || (sends_rest && last_index < target.index);
-    context.send_message(destination, FeedUpdate{std::move(slice), target, release, continued});
+    context.multicast_message(destinations,
+                              FeedUpdate{std::move(slice), target, release, continued});
   }
   return last_index;
 }
@@ -56,7 +57,7 @@ void FeedPublisher::publish_entries(VoterSet healthy_voters, std::optional<NodeI
     const auto after = std::exchange(sink_position_, *target).index;
     if (leader == context_.id)
       sink_position_ = log_.get_position(
-          send_entries(context_, context_.rig.get_arbiter(), log_, after, *target, release, true));
+          send_entries(context_, context_.rig.list_sinks(), log_, after, *target, release, true));
     if (sink_position_ != target) context_.wake_at(context_.now + kBatchInterval);
   }
 

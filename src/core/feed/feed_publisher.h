@@ -8,8 +8,9 @@ namespace cuelock {
 
 /// Sends one batch of the entries in (`after`, `target`], and returns the index of the last. With
 /// `sends_rest`, the receiver does not fetch the others.
-LogIndex send_entries(NodeContext& context, NodeId destination, const Log& log, LogIndex after,
-                      LogPosition target, LogPosition release, bool sends_rest = false);
+LogIndex send_entries(NodeContext& context, std::span<const NodeId> destinations, const Log& log,
+                      LogIndex after, LogPosition target, LogPosition release,
+                      bool sends_rest = false);
 /// An update for a player, or from a player to the sink.
 [[nodiscard]] FeedUpdate make_projected_update(const LogProjector& projector, SurfaceId surface,
                                                LogPosition target, LogPosition release);

@@ -91,7 +91,7 @@ void FeedServer::serve_fetch(NodeId requester, const FetchRequest& request, LogP
         make_projected_update(projector, context_.rig.get_surface(player), target, release));
     reserved_until += kEntryInterval * (projector.get_last().index - after);
   } else {
-    send_entries(context_, requester, log_, after, target, release);
+    send_entries(context_, {&requester, 1}, log_, after, target, release);
   }
   reserved_until += kMessageInterval * (std::ssize(context_.outbox) - previous_count);
 }

@@ -59,6 +59,8 @@ struct LogWrite {
 /// Six integers in memory-backed storage outside the data directory. A marker survives a restart
 /// of the process, is lost in a reboot, and is never rolled back with the disk.
 using Marker = std::array<std::uint64_t, 6>;
+/// A round with kMaxSinkCount members fits.
+inline constexpr std::size_t kMaxMemberMarkerBytes = 4088;
 
 class MarkerStore {
  public:
@@ -85,6 +87,11 @@ class Disk : public SegmentReader, public MarkerStore {
   [[nodiscard]] virtual WriteState get_write_state() const = 0;
 
   [[nodiscard]] virtual PageStore& get_page_store() = 0;
+
+  /// A second part of the marker, for a sink of a pair. It is empty after the marker's removal.
+  [[nodiscard]] virtual std::string read_member_marker() = 0;
+  /// Atomic like `write_marker`. `bytes` has at most kMaxMemberMarkerBytes.
+  virtual void write_member_marker(std::string_view bytes) = 0;
 };
 
 }  // namespace cuelock

@@ -19,8 +19,14 @@ namespace cuelock {
 /// Message budgets are per surface. A smaller rig gets that of this many surfaces.
 inline constexpr std::int64_t kMinBudgetSurfaceCount = 48;
 
+/// The mean over the pairs, rounded up.
+[[nodiscard]] inline std::int64_t count_sink_surfaces(const Rig& rig) {
+  return static_cast<std::int64_t>((rig.surfaces.size() + rig.get_pair_count() - 1) /
+                                   rig.get_pair_count());
+}
+
 [[nodiscard]] inline std::int64_t count_budget_surfaces(const Rig& rig) {
-  return std::max(std::ssize(rig.surfaces), kMinBudgetSurfaceCount);
+  return std::max(count_sink_surfaces(rig), kMinBudgetSurfaceCount);
 }
 
 }  // namespace cuelock

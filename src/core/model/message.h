@@ -12,6 +12,7 @@
 #include "model/frame_record.h"
 #include "model/gateway_messages.h"
 #include "model/log.h"
+#include "model/member_messages.h"
 #include "model/operation.h"
 #include "model/output_registers.h"
 #include "model/playback_state.h"
@@ -207,6 +208,15 @@ struct ReleaseRequest {
   /// A frame that the show has reached. 0 unless the log proves that the sink's clock went back.
   ShowFrame logged_frame;
 
+  // The rest is for sink pairs, which use `sink_round` in place of `sink_incarnation`.
+  std::size_t sink_index = 0;
+  /// The last committed round, until the receiver reports that it has adopted it.
+  std::optional<SinkRound> sink_round;
+  /// The receiver is to do nothing more in this round.
+  std::optional<LogPosition> sealed_round;
+  /// Every member of their pair finds them dark.
+  SurfaceSet dark_surfaces;
+
   bool operator==(const ReleaseRequest&) const = default;
 };
 
@@ -239,11 +249,16 @@ struct ReleaseReport {
   /// In the first report after a request: the `sequence` of the latest request of `round`.
   std::int64_t request_sequence = 0;
   SinkLoad load;
+  /// ClockBound::sink_generation, which identifies the clock together with `clock_era`.
+  std::int64_t clock_generation = 0;
+  std::size_t sink_index = 0;
+  /// Set by a sink of a pair.
+  std::optional<MemberReport> member;
 
   bool operator==(const ReleaseReport&) const = default;
 };
 
-/// From the sink to every voter, periodically and on change.
+/// From a sink to every voter and every other sink, periodically and on change.
 struct SinkStatus {
   LogPosition release;
   /// The highest term that the sink has seen.
@@ -258,6 +273,10 @@ struct SinkStatus {
   std::uint64_t register_digest = 0;
   RecentMisses misses;
   bool cue_log_failing = false;
+  /// Set by a sink of a pair: its adopted round, its id, and its first tick since the last gap.
+  SinkRound round;
+  Incarnation member_id;
+  ShowFrame presenting_since;
 
   bool operator==(const SinkStatus&) const = default;
 };
@@ -438,6 +457,6 @@ using Message =
                  FenceUpdate, RecordRequest, ClockProbe, ClockReply, Snapshot, MediaReport,
                  TimecodeReport, OutputReport, SinkCommand, SinkCommandReply, RegisterUpdate,
                  RetryQuery, RetryReport, LevelCopy, LevelCopyReply, ReadmissionQuery,
-                 ReadmissionReport>;
+                 ReadmissionReport, MemberUpdate, SinkProbe, SinkObservation>;
 
 }  // namespace cuelock

@@ -34,10 +34,18 @@ Player::Player(NodeContext& context, MediaSource& media, Renderer& renderer, Dur
       clock_(context, {}, marker_store),
       feed_(context, {}),
       log_(feed_.get_log()),
-      timeline_(context, log_, feed_.get_snapshots()) {}
+      timeline_(context, log_, feed_.get_snapshots()) {
+  for (const auto sink : sinks_) links_.push_back({.sink = sink});
+}
+
+Player::SinkLink* Player::find_link(NodeId node) {
+  const auto link = std::ranges::find(links_, node, &SinkLink::sink);
+  return link != links_.end() ? &*link : nullptr;
+}
 
 void Player::receive_message(const Origin& origin, const Message& message) {
-  if (context_.rig.is_sink(origin.node) && record_) sink_message_frame_ = record_->show_frame;
+  auto* link = find_link(origin.node);
+  if (link != nullptr && record_) link->message_frame = record_->show_frame;
   std::visit(
       Overloaded{
           [&](const FeedUpdate& update) { handle_update(origin, update); },
@@ -47,12 +55,13 @@ void Player::receive_message(const Origin& origin, const Message& message) {
             validate_release();
           },
           [&](const FenceUpdate& fence_update) {
-            fence_ = fence_update.fence;
+            if (link != nullptr) link->fence = fence_update.fence;
             // The sink has restarted, and its probes may have been lost.
-            if (fence_.holder == Incarnation()) clock_.start_settling();
+            if (fence_update.fence.holder == Incarnation()) clock_.start_settling();
           },
           [&](const RecordRequest& request) {
-            if (record_ && record_->show_frame == request.frame) record_requested_ = true;
+            if (link != nullptr && record_ && record_->show_frame == request.frame)
+              link->is_record_requested = true;
           },
           [&](const ClockProbe& probe) { clock_.answer_probe(origin, probe); },
           [&](const ClockReply& reply) { clock_.receive_reply(origin, reply); },
@@ -70,8 +79,8 @@ void Player::handle_update(const Origin& origin, const FeedUpdate& update) {
   if (release_ == announced_release_ && !std::exchange(caught_up_, true)) {
     context_.record_event("player_caught_up");
   }
-  if (update.sent_at) {
-    update_times_ = {*update.sent_at, origin.arrival};
+  if (auto* link = find_link(origin.node); link != nullptr && update.sent_at) {
+    link->update_times = {*update.sent_at, origin.arrival};
     pacer_.set_holds_deferred(update.defers_holds);
   }
   if (update.report_request != ReportRequest::kNone) is_hold_awaited_ = true;
@@ -103,6 +112,7 @@ void Player::poll() {
   const auto held = find_held_position(frame);
   if (caught_up_) {
     render_frame(frame);
+    for (auto& link : links_) link.is_record_requested = false;
     if (std::exchange(compacted_frame_, frame) != frame) feed_.compact_log(release_);
     context_.wake_at(
         estimate->to_local_time(context_.rig.get_render_start(frame + 1) + render_offset_));
@@ -122,7 +132,6 @@ void Player::check_overdue_release(ShowFrame frame) {
 void Player::render_frame(ShowFrame frame) {
   const auto& state = timeline_.advance_to(frame);
   const auto& history = state.history;
-  const bool is_requested = std::exchange(record_requested_, false);
   report_media(state.media->version);
   if (state.last_executed.frame > frame || missing_version_ == state.media->version) return;
   // A release that arrives after the render start can still make the deadline: render again.
@@ -132,12 +141,20 @@ void Player::render_frame(ShowFrame frame) {
     if (!content_hash) return;
     check_overdue_release(frame);
 
-    record_ = {frame,        Epoch(),       history.cue_sequence,
-               history.hash, *content_hash, sink_message_frame_ + 1 < frame};
+    record_ = {frame, Epoch(), history.cue_sequence, history.hash, *content_hash};
+    for (auto& link : links_) {
+      link.sent_epoch = Epoch();
+      link.is_sink_silent = link.message_frame + 1 < frame;
+    }
   }
-  const auto epoch =
-      fence_.get_valid_epoch(context_.rig.get_slot(context_.id), context_.incarnation);
-  record_due_ = std::exchange(record_->epoch, epoch) != epoch || is_requested;
+  for (auto& link : links_) {
+    const auto epoch =
+        link.fence.get_valid_epoch(context_.rig.get_slot(context_.id), context_.incarnation);
+    if (std::exchange(link.sent_epoch, epoch) == epoch && !link.is_record_requested) continue;
+    link.due_record = record_;
+    link.due_record->epoch = epoch;
+    link.due_record->is_sink_silent = link.is_sink_silent;
+  }
 }
 
 void Player::report_media(MediaVersion version) {
@@ -152,7 +169,8 @@ void Player::report_media(MediaVersion version) {
 }
 
 void Player::report_progress(PlayerReport report, const ClockEstimator& clock) {
-  const bool has_record = std::exchange(record_due_, false);
+  const bool has_record =
+      std::ranges::any_of(links_, [](const SinkLink& link) { return link.due_record.has_value(); });
   const bool has_new_hold = report.held != sent_report_.held;
   const bool has_changed = has_new_hold || report.release != sent_report_.release;
   const bool fully_held = report.held == log_.get_last_position();
@@ -165,19 +183,26 @@ void Player::report_progress(PlayerReport report, const ClockEstimator& clock) {
   // A player that cannot render sends a report in place of each record.
   const bool replaces_record = has_changed && report.rendered_frame > sent_report_.rendered_frame;
   if (has_record || is_requested || is_hold_due || replaces_record) {
-    if (has_record) report.record = record_;
-    report.round_trip = context_.round_trip;
-    if (const auto times = std::exchange(update_times_, std::nullopt))
-      report.echo = {times->first, clock.to_show_time(times->second),
-                     clock.to_show_time(context_.now)};
     if (is_hold_due) pacer_.observe_report();
     const bool is_urgent = is_requested || (is_hold_awaited_ && has_new_hold);
-    context_.multicast_message(sinks_, report, is_urgent ? Delivery::kUrgent : Delivery::kDeferred);
+    send_reports(report, clock, is_urgent ? Delivery::kUrgent : Delivery::kDeferred);
     sent_report_ = report;
     next_report_time_ = record_ ? kDistantFuture : context_.now + kStartupReportInterval;
     context_.wake_at(next_report_time_);
   }
   if (fully_held && sent_report_.held == report.held) is_hold_awaited_ = false;
+}
+
+void Player::send_reports(PlayerReport report, const ClockEstimator& clock, Delivery delivery) {
+  report.round_trip = context_.round_trip;
+  for (auto& link : links_) {
+    report.record = std::exchange(link.due_record, std::nullopt);
+    report.echo.reset();
+    if (const auto times = std::exchange(link.update_times, std::nullopt))
+      report.echo = {times->first, clock.to_show_time(times->second),
+                     clock.to_show_time(context_.now)};
+    context_.send_message(link.sink, report, delivery);
+  }
 }
 
 LogPosition Player::find_held_position(ShowFrame frame) {

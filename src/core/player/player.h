@@ -11,7 +11,7 @@
 namespace cuelock {
 
 /// A playback server for one surface. It never knows or decides whether it is on air: it renders
-/// every frame and sends the record with the epoch that the sink's last fence update allows.
+/// every frame and sends the record to each sink with the epoch that its last fence update allows.
 class Player final : public Node {
  public:
   /// Each frame is rendered `render_offset` after its render start, at most half a render window.
@@ -24,6 +24,25 @@ class Player final : public Node {
   [[nodiscard]] std::optional<Duration> get_clock_error() const { return clock_.get_error(); }
 
  private:
+  /// Each sink fences the player by itself.
+  struct SinkLink {
+    NodeId sink;
+    Fence fence;
+    /// That of the last record that was sent, or 0 if `record_` is new.
+    Epoch sent_epoch;
+    bool is_record_requested = false;
+    /// The frame of `record_` when the sink's last message arrived.
+    ShowFrame message_frame;
+    bool is_sink_silent = false;
+    /// When the last update that has not been echoed was sent, and when it arrived.
+    std::optional<std::pair<ShowTime, LocalTime>> update_times;
+    /// The record that the next report carries.
+    std::optional<FrameRecord> due_record;
+  };
+
+  /// Null unless `node` is one of this surface's sinks.
+  [[nodiscard]] SinkLink* find_link(NodeId node);
+  void send_reports(PlayerReport report, const ClockEstimator& clock, Delivery delivery);
   void handle_update(const Origin& origin, const FeedUpdate& update);
   void validate_release();
   void adopt_release(LogPosition release);
@@ -66,18 +85,12 @@ class Player final : public Node {
   std::optional<MediaVersion> missing_version_;
   LocalTime next_media_report_time_ = kDistantPast;
 
-  Fence fence_;
+  std::vector<SinkLink> links_;
   std::optional<FrameRecord> record_;
-  bool record_requested_ = false;
-  bool record_due_ = false;
-  /// The frame of `record_` when the last message of the sink arrived.
-  ShowFrame sink_message_frame_;
   PlayerReport sent_report_;
   ReportPacer pacer_{context_};
   /// From an update that asks for a report until a report has held the whole log.
   bool is_hold_awaited_ = true;
-  /// When the last update that has not been echoed was sent, and when it arrived.
-  std::optional<std::pair<ShowTime, LocalTime>> update_times_;
   LocalTime next_report_time_ = kDistantPast;
 };
 

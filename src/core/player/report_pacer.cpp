@@ -10,7 +10,7 @@ constexpr std::int64_t kBurstReportCount = 2;
 
 TokenBucket make_report_limiter(const Rig& rig) {
   const auto count = count_budget_surfaces(rig);
-  const auto surface_count = std::ssize(rig.surfaces);
+  const auto surface_count = count_sink_surfaces(rig);
   return {rig.frame_rate.get_period() * surface_count / count,
           kBurstReportCount * count / surface_count};
 }

@@ -24,13 +24,64 @@ ReleaseCoordinator::ReleaseCoordinator(NodeContext& context, VoterStore& store,
       state_machine_(state_machine),
       clock_(clock),
       get_stamp_inputs_(std::move(get_stamp_inputs)),
-      link_(context),
+      links_(context.rig.sink_count, SinkLink(context)),
       request_{.leader = context.id, .round = {store.get_term(), 1}},
       release_index_(std::max(release_index, state_machine.get_state().release_index)) {}
 
 void ReleaseCoordinator::receive_report(NodeId sender, const ReleaseReport& report) {
   state_machine_.follow_log();
-  link_.observe_report(sender, report);
+  links_.at(report.sink_index).observe_report(sender, report);
+  if (report.member) {
+    receive_member_report(report);
+  } else {
+    receive_sole_report(report);
+  }
+}
+
+void ReleaseCoordinator::observe_release(LogIndex index) {
+  if (index <= release_index_) return;
+  release_index_ = index;
+  miss_count_ = 0;
+}
+
+void ReleaseCoordinator::receive_member_report(const ReleaseReport& report) {
+  if (report.round.term != get_term()) return;
+  reports_.add_report(report);
+  observe_release(report.release.index);
+  const auto& round = get_last_sink_round();
+  const auto sink = context_.rig.get_sink(report.sink_index);
+  if (report.member->can_hold && report.member->round >= round.era) {
+    sink_clock_era_ = report.clock_era;
+    sink_generation_ = report.clock_generation;
+  }
+  if (round.find_member(sink) == nullptr) return;
+  report_sequence_ = report.sequence;
+  dark_surfaces_ = reports_.find_dark_surfaces(round);
+  if (sink == round.arbiter) sink_load_ = report.load;
+  if (!is_clock_current()) return;
+  if (report.presenting) {
+    presenting_time_ = context_.now;
+    update_optional_surfaces();
+  }
+  const auto& state = state_machine_.get_state();
+  auto outcome = reports_.merge_outcomes(round, state.decided_index);
+  if (const auto unserved = reports_.find_unserved_surfaces(round); !unserved.empty()) {
+    for (const auto& undecided : state.undecided) {
+      if (undecided.index > outcome.last_index) break;
+      const auto surfaces =
+          state_machine_.read_request(undecided).get_required_surfaces() & unserved;
+      if (surfaces.empty()) continue;
+      auto& cues = outcome.unconfirmed_cues;
+      auto cue = std::ranges::lower_bound(cues, undecided.index, {}, &UnconfirmedCue::index);
+      if (cue == cues.end() || cue->index != undecided.index)
+        cue = cues.insert(cue, {undecided.index});
+      cue->surfaces = cue->surfaces | surfaces;
+    }
+  }
+  append_outcome(std::move(outcome));
+}
+
+void ReleaseCoordinator::receive_sole_report(const ReleaseReport& report) {
   if (report.round != request_.round) return;
   if (is_round_open() && report.sink_incarnation != request_.sink_incarnation) {
     context_.record_event("sink_restart_detected");
@@ -43,25 +94,24 @@ void ReleaseCoordinator::receive_report(NodeId sender, const ReleaseReport& repo
   sink_generation_ = get_host_generation(report.sink_incarnation);
   dark_surfaces_ = report.dark_surfaces;
   sink_load_ = report.load;
-  if (report.release.index > release_index_) {
-    release_index_ = report.release.index;
-    miss_count_ = 0;
-  }
+  observe_release(report.release.index);
   if (!is_clock_current()) return;
   if (report.presenting) {
     presenting_time_ = context_.now;
     update_optional_surfaces();
   }
-  if (!is_round_open()) append_reschedule(report);
+  if (!is_round_open()) open_sole_round(report);
   append_outcome(report.outcome);
 }
 
-void ReleaseCoordinator::poll(LogIndex commit_index, VoterSet healthy_voters) {
+void ReleaseCoordinator::poll(LogIndex commit_index, VoterSet healthy_voters,
+                              const SinkEvidence& evidence) {
   if (is_round_open()) check_unreleased_requests();
   // Only released entries reach the sink's disk, and a Reschedule releases those before it.
   if (is_round_open() && untimed_index_ > release_index_ &&
       request_.reschedule_index <= release_index_ && state_machine_.get_state().undecided.empty())
     start_round();
+  if (context_.rig.has_sink_pairs()) manage_sink_round(evidence);
   if (is_round_open()) {
     const auto after =
         std::max(std::exchange(scanned_index_, commit_index), request_.reschedule_index - 1);
@@ -73,8 +123,98 @@ void ReleaseCoordinator::poll(LogIndex commit_index, VoterSet healthy_voters) {
   request_.out_of_service = state.out_of_service;
   request_.healthy_voters = healthy_voters;
   if (is_clock_behind_log()) request_.logged_frame = state.minimum_frame;
-  link_.send_request(request_, !is_round_open() || !state.undecided.empty() ||
-                                   request_.limit.index > release_index_);
+  send_requests(evidence);
+}
+
+void ReleaseCoordinator::send_requests(const SinkEvidence& evidence) {
+  const bool awaits_report = !is_round_open() || !state_machine_.get_state().undecided.empty() ||
+                             request_.limit.index > release_index_;
+  if (!context_.rig.has_sink_pairs()) return links_.front().send_request(request_, awaits_report);
+  const auto inputs = get_round_inputs(evidence);
+  for (auto request = request_; request.sink_index < links_.size(); ++request.sink_index) {
+    const auto sink = context_.rig.get_sink(request.sink_index);
+    request.dark_surfaces = dark_surfaces_;
+    request.sink_round.reset();
+    request.sealed_round.reset();
+    if (reports_.get_row(sink).get_member().round < context_.sink_round.position)
+      request.sink_round = context_.sink_round;
+    if (!is_round_open() && needs_seal(sink, inputs))
+      request.sealed_round = inputs.previous.position;
+    links_[request.sink_index].send_request(
+        request, awaits_report && inputs.previous.find_member(sink) != nullptr);
+  }
+}
+
+const SinkRound& ReleaseCoordinator::get_last_sink_round() const {
+  // After the loss of the voters' disks, only the sinks may have a committed round.
+  const auto& logged = state_machine_.get_state().sink_rounds.back();
+  return context_.sink_round.position > logged.position ? context_.sink_round : logged;
+}
+
+RoundInputs ReleaseCoordinator::get_round_inputs(const SinkEvidence& evidence) const {
+  const auto& state = state_machine_.get_state();
+  return {context_.rig, context_.now, get_last_sink_round(),    request_.round,
+          reports_,     evidence,     state.hosts.get_latest(), state.out_of_service};
+}
+
+void ReleaseCoordinator::manage_sink_round(const SinkEvidence& evidence) {
+  if (is_round_open() && needs_new_round(get_round_inputs(evidence))) {
+    const auto& arbiter = reports_.get_row(get_last_sink_round().arbiter).get_member();
+    if (arbiter.is_closed && !arbiter.is_sealed) {
+      context_.record_event("cutoff_missed");
+      ++miss_count_;
+    }
+    start_round();
+  }
+  if (is_round_open()) return;
+  const auto inputs = get_round_inputs(evidence);
+  const auto seal = find_seal_result(inputs);
+  const auto& log = store_.get_log();
+  if (!seal || !log.contains(seal->release)) return;
+  auto round = plan_round({get_term(), log.get_last_index() + 1}, inputs);
+  const bool starts_era = round.era == round.position;
+  if (round.members.empty() || (!starts_era && !is_clock_current())) return;
+  round.release = seal->release;
+  round.kept = find_kept_position(*seal, inputs);
+  observe_release(round.release.index);
+  release_index_ = round.kept.index;
+  for (const auto sink : context_.rig.list_sinks()) {
+    const auto* member = round.find_member(sink);
+    if (member != nullptr && member->joined_round == round.position) {
+      context_.record_event("sink_admitted");
+    } else if (member == nullptr && inputs.previous.find_member(sink) != nullptr) {
+      context_.record_event("sink_excluded");
+    }
+  }
+  dark_surfaces_ = reports_.find_dark_surfaces(round);
+  // Nobody has the time before an era starts, so the next round moves the late requests.
+  auto reschedule = starts_era ? Reschedule{release_index_}
+                               : make_reschedule(release_index_, miss_count_, get_stamp_inputs_());
+  reschedule.is_release_unknown = seal->release_limit.has_value();
+  reschedule.sinks = std::move(round);
+  append_reschedule(std::move(reschedule));
+}
+
+LogPosition ReleaseCoordinator::find_kept_position(const SealResult& seal,
+                                                   const RoundInputs& inputs) const {
+  const auto& log = store_.get_log();
+  const auto& previous = inputs.previous;
+  // The log's own rounds are in `release_index_`.
+  const auto kept =
+      log.get_position(std::max({release_index_, seal.release.index,
+                                 log.contains(previous.kept) ? previous.kept.index : LogIndex()}));
+  if (!seal.release_limit) return kept;
+  auto limit = std::min(*seal.release_limit, offered_index_);
+  for (const auto sink : context_.rig.list_sinks()) {
+    // A tick of an earlier round says nothing about the releases of this one.
+    const auto& report = reports_.get_row(sink).report;
+    if (report.presented_release >= previous.position)
+      limit = std::min(limit, find_release_limit(report));
+  }
+  while (!previous.members.empty() && limit > kept.index &&
+         log.get_position(limit).term > previous.position.term)
+    limit = limit - 1;
+  return limit > kept.index ? log.find_last_timed(kept.index, limit).value_or(kept) : kept;
 }
 
 bool ReleaseCoordinator::is_clock_current() const {
@@ -113,7 +253,7 @@ LogIndex ReleaseCoordinator::find_release_limit(const ReleaseReport& report) con
   return offered_index_;
 }
 
-void ReleaseCoordinator::append_reschedule(const ReleaseReport& report) {
+void ReleaseCoordinator::open_sole_round(const ReleaseReport& report) {
   if (report.is_release_unknown) {
     const auto limit = find_release_limit(report);
     if (const auto kept = store_.get_log().find_last_timed(release_index_, limit))
@@ -121,9 +261,13 @@ void ReleaseCoordinator::append_reschedule(const ReleaseReport& report) {
   }
   auto reschedule = make_reschedule(release_index_, miss_count_, get_stamp_inputs_());
   reschedule.is_release_unknown = report.is_release_unknown;
-  if (!reschedule.refused_entries.empty()) context_.record_event("reschedule_refused_requests");
   request_.sink_incarnation = report.sink_incarnation;
-  request_.reschedule_index = append_operation(store_, state_machine_, reschedule);
+  append_reschedule(std::move(reschedule));
+}
+
+void ReleaseCoordinator::append_reschedule(Reschedule reschedule) {
+  if (!reschedule.refused_entries.empty()) context_.record_event("reschedule_refused_requests");
+  request_.reschedule_index = append_operation(store_, state_machine_, std::move(reschedule));
 }
 
 void ReleaseCoordinator::append_outcome(Outcome outcome) {
@@ -179,10 +323,13 @@ void ReleaseCoordinator::check_unreleased_requests() {
     earliest_frame =
         std::min(undecided.assigned_frame, earliest_frame.value_or(undecided.assigned_frame));
   }
-  if (!earliest_frame) return;
+  if (!earliest_frame || clock_.get_estimate() == nullptr) return;
   const auto cutoff = clock_.get_estimate()->to_local_time(
       context_.rig.get_cutoff(*earliest_frame) - sink_load_.cutoff_advance);
-  if (context_.check_deadline(cutoff + std::max(kMinReportDelay, context_.round_trip))) {
+  // An arbiter reports a miss by itself, and its last proposal has yet to be latched.
+  const auto report_delay =
+      std::max(kMinReportDelay, context_.round_trip) * (context_.rig.has_sink_pairs() ? 2 : 1);
+  if (context_.check_deadline(cutoff + report_delay)) {
     context_.record_event("cutoff_missed");
     ++miss_count_;
     start_round();

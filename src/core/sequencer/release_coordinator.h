@@ -4,6 +4,7 @@
 
 #include "clock/clock_follower.h"
 #include "consensus/voter_store.h"
+#include "sequencer/round_planner.h"
 #include "sequencer/sink_link.h"
 #include "sequencer/stamping.h"
 
@@ -15,6 +16,7 @@ namespace cuelock {
 /// round establishes that: the sink's first report of a round is a promise to ignore lower rounds,
 /// and this round releases nothing below the Reschedule that the leader appends in response. If
 /// the sink does not know its release, every entry that may have been released keeps its frame.
+/// With sink pairs, that promise is a seal; see sequencer/round_planner.h.
 class ReleaseCoordinator {
  public:
   /// `release_index` is the highest release that this voter has heard of and has in its log.
@@ -26,7 +28,7 @@ class ReleaseCoordinator {
   void receive_report(NodeId sender, const ReleaseReport& report);
   /// The request at `index` is decided without an Outcome. Its answer waits for its release.
   void add_untimed_request(LogIndex index) { untimed_index_ = index; }
-  void poll(LogIndex commit_index, VoterSet healthy_voters);
+  void poll(LogIndex commit_index, VoterSet healthy_voters, const SinkEvidence& evidence);
 
   [[nodiscard]] Term get_term() const { return request_.round.term; }
   [[nodiscard]] bool is_accepting() const;
@@ -37,14 +39,27 @@ class ReleaseCoordinator {
   [[nodiscard]] const SinkLoad& get_sink_load() const { return sink_load_; }
 
  private:
-  [[nodiscard]] bool is_round_open() const { return request_.sink_incarnation != Incarnation(); }
+  [[nodiscard]] bool is_round_open() const { return request_.reschedule_index != LogIndex(); }
   [[nodiscard]] bool is_clock_current() const;
   [[nodiscard]] bool is_clock_behind_log() const;
+
+  void receive_sole_report(const ReleaseReport& report);
+  void receive_member_report(const ReleaseReport& report);
+  void observe_release(LogIndex index);
+  void send_requests(const SinkEvidence& evidence);
+
+  [[nodiscard]] const SinkRound& get_last_sink_round() const;
+  [[nodiscard]] RoundInputs get_round_inputs(const SinkEvidence& evidence) const;
+  void manage_sink_round(const SinkEvidence& evidence);
+  /// The last entry that keeps its frame after the round of `inputs`.
+  [[nodiscard]] LogPosition find_kept_position(const SealResult& seal,
+                                               const RoundInputs& inputs) const;
 
   void start_round();
   /// The highest index that the predecessors of a sink without a marker may have released.
   [[nodiscard]] LogIndex find_release_limit(const ReleaseReport& report) const;
-  void append_reschedule(const ReleaseReport& report);
+  void open_sole_round(const ReleaseReport& report);
+  void append_reschedule(Reschedule reschedule);
   void append_outcome(Outcome outcome);
   void update_optional_surfaces();
   void check_unreleased_requests();
@@ -54,7 +69,8 @@ class ReleaseCoordinator {
   VoterStateMachine& state_machine_;
   const ClockFollower& clock_;
   std::function<StampInputs()> get_stamp_inputs_;
-  SinkLink link_;
+  std::vector<SinkLink> links_;  ///< By sink index.
+  SinkReportTable reports_{context_};
   /// The state of the current round, in the form in which the sink receives it.
   ReleaseRequest request_;
   LogIndex release_index_;

@@ -95,7 +95,8 @@ void Sequencer::chase_timecode(const TimecodeTracker& tracker) {
 }
 
 void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters,
-                     const std::vector<LocalTime>& outage_starts) {
+                     const std::vector<LocalTime>& outage_starts,
+                     const SinkEvidence& sink_evidence) {
   observe_health(healthy_voters);
   outage_starts_ = outage_starts;
   if (!is_accepting() && !is_starting()) batcher_.clear();
@@ -104,7 +105,7 @@ void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters,
     const auto inputs = get_stamp_inputs();
     batcher_.take_batch([&](const auto& requests) { return stamp_requests(requests, inputs); });
   }
-  coordinator_.poll(commit_index, healthy_voters);
+  coordinator_.poll(commit_index, healthy_voters, sink_evidence);
 }
 
 void Sequencer::observe_health(VoterSet healthy_voters) {

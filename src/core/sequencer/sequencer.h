@@ -26,7 +26,7 @@ class Sequencer {
   void chase_timecode(const TimecodeTracker& tracker);
   /// `outage_starts` is Gateway::get_outage_starts.
   void poll(LogIndex commit_index, VoterSet healthy_voters,
-            const std::vector<LocalTime>& outage_starts);
+            const std::vector<LocalTime>& outage_starts, const SinkEvidence& sink_evidence);
 
   [[nodiscard]] Term get_term() const { return coordinator_.get_term(); }
   [[nodiscard]] bool is_accepting() const { return coordinator_.is_accepting(); }

@@ -1,5 +1,7 @@
 #include "sequencer/sink_link.h"
 
+#include "model/relay_rule.h"
+
 namespace cuelock {
 namespace {
 
@@ -30,13 +32,18 @@ void SinkLink::send_request(ReleaseRequest request, bool awaiting_report) {
   if (send_times_.size() > kMaxSendTimeCount) send_times_.pop_front();
   unanswered_since_ = std::min(unanswered_since_, context_.now);
 
-  std::vector<NodeId> destinations{context_.rig.get_arbiter()};
+  std::vector<NodeId> destinations{context_.rig.get_sink(request.sink_index)};
   // By then a request and its copy are lost.
   if (context_.now - unanswered_since_ >= std::max(2 * get_timeout(), kMinRelayDelay)) {
     if (!std::exchange(relaying_, true)) context_.record_event("release_relayed");
     for (const auto voter : context_.rig.list_nodes(Role::kVoter)) {
       if (voter != context_.id) destinations.push_back(voter);
     }
+  } else if (request.sealed_round || request.sink_round) {
+    // Sinks may be in doubt, so a loss must cost no time.
+    if (const auto relay = choose_relay(context_.rig, request.healthy_voters, context_.id,
+                                        destinations.front(), request.sequence))
+      destinations.push_back(*relay);
   }
   context_.multicast_message(destinations, request);
 }

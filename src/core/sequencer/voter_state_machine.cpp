@@ -65,6 +65,12 @@ SurfaceSet VoterState::get_committed_out_of_service(LogIndex commit_index) const
   return next == previous_out_of_service.end() ? out_of_service : next->second;
 }
 
+const SinkRound& VoterState::get_committed_sink_round(LogIndex commit_index) const {
+  return *std::prev(
+      std::find_if(std::next(sink_rounds.begin()), sink_rounds.end(),
+                   [&](const SinkRound& round) { return round.position.index > commit_index; }));
+}
+
 MediaVersion VoterState::get_previous_media_version() const {
   MediaVersion previous;
   for (const auto& [index, media] : media_switches) {
@@ -261,6 +267,11 @@ void VoterStateMachine::apply_operation(const RefusedRequest& refused) {
 }
 
 void VoterStateMachine::apply_operation(const Reschedule& reschedule) {
+  if (reschedule.sinks) {
+    auto& rounds = state_.sink_rounds;
+    rounds.push_back(*reschedule.sinks);
+    while (rounds[1].position <= reschedule.sinks->release) rounds.pop_front();
+  }
   const auto known_release_index = state_.release_index;
   state_.release_index = std::max(state_.release_index, reschedule.release_index);
   state_.minimum_frame = std::max(state_.minimum_frame, reschedule.frame);

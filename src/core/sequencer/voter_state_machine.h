@@ -88,6 +88,8 @@ struct VoterState {
   /// The received frame and the forward_id of the latest panic that was stamped, decided or not.
   std::pair<ShowFrame, std::uint64_t> stamped_panic;
   LoggedAssignments hosts;
+  /// With sink pairs: the last round that is known to be released, and those after it.
+  std::deque<SinkRound> sink_rounds{SinkRound()};
 
   [[nodiscard]] std::int64_t get_request_scope() const { return std::ssize(scope_end_frames) - 1; }
   /// The first scope that has or can get a request with a `received_frame` of at least `frame`.
@@ -95,6 +97,7 @@ struct VoterState {
   [[nodiscard]] const MediaSwitch& get_media() const { return media_switches.rbegin()->second; }
   /// `out_of_service` without the changes above `commit_index` that may be uncommitted.
   [[nodiscard]] SurfaceSet get_committed_out_of_service(LogIndex commit_index) const;
+  [[nodiscard]] const SinkRound& get_committed_sink_round(LogIndex commit_index) const;
   /// The last version other than the active one, or 0.
   [[nodiscard]] MediaVersion get_previous_media_version() const;
 };

@@ -10,7 +10,7 @@ constexpr std::size_t kMaxReportedCueCount = 64;
 void ConfirmationTracker::add_request(const TimedRequest& request) {
   const auto [frame, index] = request.key;
   if (std::exchange(last_index_, index) >= index) groups_.clear();
-  const auto surfaces = request.get_required_surfaces();
+  const auto surfaces = request.get_required_surfaces() - unserved_surfaces_;
   if (surfaces.empty()) return;
   // The releases before a restart or a rebuild are unknown, so each of their cues is a group.
   const auto preceding_index = std::min(previous_release_, index - 1);

@@ -10,6 +10,10 @@ namespace cuelock {
 /// result is fixed when none is left, when those left are dark, or when the frame has passed.
 class ConfirmationTracker {
  public:
+  /// Other sinks confirm `unserved_surfaces`.
+  explicit ConfirmationTracker(const SurfaceSet& unserved_surfaces = {})
+      : unserved_surfaces_(unserved_surfaces) {}
+
   /// The following requests belong to a new release. `previous_index` is the one before it.
   void start_release(LogIndex previous_index) { previous_release_ = previous_index; }
   /// Requests are added in log order. Going back starts again from that request.
@@ -62,6 +66,7 @@ class ConfirmationTracker {
     unconfirmed_cues_[index] = unconfirmed_cues_[index] | surfaces;
   }
 
+  SurfaceSet unserved_surfaces_;
   LogIndex reported_index_;
   std::int64_t generation_ = 0;
   /// The results up to here were reported to an earlier generation, whose log is lost.

@@ -7,6 +7,7 @@ namespace {
 
 /// Loss delays a large entry for less than this.
 constexpr Duration kMaxStallDuration = 2s;
+constexpr Duration kMaxLagDuration = 20ms;
 
 }  // namespace
 
@@ -20,6 +21,10 @@ void FeedMonitor::poll() {
   } else if (limit != LogPosition() && leader_link_.is_leader_reachable()) {
     stall_start_ = std::min(stall_start_, context_.now);
   }
+}
+
+bool FeedMonitor::is_lagging() const {
+  return stall_start_ < context_.now - kMaxLagDuration;
 }
 
 bool FeedMonitor::is_stalled() const {

@@ -14,6 +14,8 @@ class FeedMonitor {
 
   void poll();
   [[nodiscard]] bool is_stalled() const;
+  /// A much shorter stall, after which the partner of a sink does better without it.
+  [[nodiscard]] bool is_lagging() const;
 
  private:
   const NodeContext& context_;

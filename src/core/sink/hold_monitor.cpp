@@ -6,7 +6,7 @@ namespace cuelock {
 
 void HoldMonitor::observe_tick(LogPosition position) {
   const auto max_tick_count = context_.rig.frame_rate.count_frames(kDarkDelay);
-  for (SurfaceId surface; surface.value < offers_.size(); ++surface) {
+  surfaces_.visit_members([&](SurfaceId surface) {
     auto& offer = offers_[surface.value];
     if (players_.get_held_position(surface) >= offer.position) {
       offer = {position};
@@ -15,7 +15,7 @@ void HoldMonitor::observe_tick(LogPosition position) {
       context_.record_event("surface_holds_nothing");
       blocking_surfaces_.insert(surface);
     }
-  }
+  });
 }
 
 }  // namespace cuelock

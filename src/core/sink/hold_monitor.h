@@ -13,6 +13,10 @@ class HoldMonitor {
 
   /// Called for each tick that the sink closes on time. `position` is what players should hold.
   void observe_tick(LogPosition position);
+  void clear_offers() {
+    std::ranges::fill(offers_, Offer());
+    blocking_surfaces_ = {};
+  }
   [[nodiscard]] const SurfaceSet& get_blocking_surfaces() const { return blocking_surfaces_; }
   /// True if `surface` lacks a position that was offered more than a tick before the last one.
   [[nodiscard]] bool is_behind(SurfaceId surface) const {
@@ -28,6 +32,7 @@ class HoldMonitor {
 
   NodeContext& context_;
   const PlayerTable& players_;
+  SurfaceSet surfaces_ = context_.rig.get_pair_surfaces(context_.rig.get_pair(context_.id));
   std::vector<Offer> offers_;
   SurfaceSet blocking_surfaces_;
 };

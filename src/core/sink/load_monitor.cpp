@@ -84,7 +84,7 @@ void LoadMonitor::close_tick() {
   // A host that can sustain the budget absorbs the peak of one tick.
   const auto cost = find_median(measurements_, &Measurement::packet_cost);
   const auto capacity = context_.rig.frame_rate.get_period() * kMaxUtilizationPercent / 100;
-  const auto surface_count = std::ssize(context_.rig.surfaces);
+  const auto surface_count = count_sink_surfaces(context_.rig);
   is_budget_sustainable_ = cost * kMessageCountPerTwoTicks * surface_count / 2 <= capacity;
   if (!is_budget_sustainable_ && cue_tick_count_ > 1)
     congestion_end_ = context_.now + kCongestionDuration;
@@ -92,7 +92,7 @@ void LoadMonitor::close_tick() {
 }
 
 bool LoadMonitor::start_measurement() {
-  if (std::ssize(context_.rig.surfaces) * 2 < kMinFanOutCount ||
+  if (count_sink_surfaces(context_.rig) * 2 < kMinFanOutCount ||
       context_.now < next_measurement_time_)
     return false;
   next_measurement_time_ = context_.now + kMeasurementInterval;

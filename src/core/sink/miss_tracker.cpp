@@ -51,7 +51,7 @@ void MissTracker::observe_tick(ShowFrame tick, std::span<const ExecutedCue> exec
                             out_of_service};
     if (execution.stamped || execution.step) {
       check_observation(observation, tick);
-    } else if (observation.presented != context_.rig.get_all_surfaces()) {
+    } else if (observation.presented != surfaces_) {
       projected_cues_.push_back(std::move(observation));
     }
   }
@@ -60,7 +60,7 @@ void MissTracker::observe_tick(ShowFrame tick, std::span<const ExecutedCue> exec
 
 void MissTracker::check_observation(const Observation& observation, ShowFrame tick) {
   const auto& [execution, presented, out_of_service] = observation;
-  const auto surfaces = get_executed_surfaces(execution) - presented;
+  const auto surfaces = (get_executed_surfaces(execution) & surfaces_) - presented;
   if (surfaces.empty()) return;
   if (execution.stamped && execution.key.frame > unverified_tick_)
     confirmations_.record_miss(execution.key.index, surfaces);

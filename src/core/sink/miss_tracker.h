@@ -41,6 +41,7 @@ class MissTracker {
   NodeContext& context_;
   SinkStore& store_;
   ConfirmationTracker& confirmations_;
+  SurfaceSet surfaces_ = context_.rig.get_pair_surfaces(context_.rig.get_pair(context_.id));
   /// The cues up to here were checked, possibly by an earlier process. Unset if that is unknown.
   std::optional<ShowFrame> checked_tick_;
   ShowFrame unverified_tick_;

@@ -59,11 +59,9 @@ bool Presenter::close_due_ticks(const SurfaceSet& out_of_service) {
   while (context_.check_deadline(get_tick_deadline())) {
     const auto lateness = context_.now - get_tick_deadline();
     // Reading a long log can take several ticks. Presentation starts with the current one.
-    if (!is_presenting() && log_.has_current_release() && is_warm_up_over() &&
-        lateness <= context_.rig.frame_rate.get_period()) {
-      context_.record_event("presentation_started");
-      log_.is_presented = true;
-    }
+    if (!is_presenting() && log_.may_present && log_.has_current_release() && is_warm_up_over() &&
+        lateness <= context_.rig.frame_rate.get_period())
+      start_presentation();
     if (!is_presenting() && lateness <= context_.rig.frame_rate.get_period())
       startup_holds_.observe_tick(log_.get_offered_position());
     const auto presented = is_presenting() ? present_tick(lateness, out_of_service) : SurfaceSet();
@@ -85,6 +83,30 @@ bool Presenter::close_due_ticks(const SurfaceSet& out_of_service) {
   return open_tick_ != first_tick;
 }
 
+void Presenter::start_presentation() {
+  context_.record_event("presentation_started");
+  log_.is_presented = true;
+  first_presented_tick_ = open_tick_;
+  const auto* own = member_.find_member(context_.id);
+  const auto is_senior_partner = [&](const SinkMember& member) {
+    return context_.rig.get_pair(member.sink) == pair_ && member.joined_round < own->joined_round;
+  };
+  if (own == nullptr || std::ranges::none_of(member_.round.members, is_senior_partner)) return;
+  // The earlier cues are the partner's to report.
+  const auto time = context_.rig.frame_rate.get_frame_start(open_tick_ - 1);
+  misses_.observe_clock_start(time, time);
+}
+
+void Presenter::stop_presentation() {
+  if (!std::exchange(log_.is_presented, false)) return;
+  context_.record_event("presentation_stopped");
+  warm_up_start_ = kDistantFuture;
+  tick_start_time_ = context_.now;
+  switcher_.clear_statuses();
+  holds_.clear_offers();
+  startup_holds_.clear_offers();
+}
+
 bool Presenter::is_warm_up_over() {
   warm_up_start_ = std::min(warm_up_start_, context_.now);
   const auto timeout = clock_.is_show_in_progress() ? kRestartWarmUpTimeout : kColdWarmUpTimeout;
@@ -97,17 +119,26 @@ bool Presenter::is_warm_up_over() {
         return delivered[player.value] || delivered[context_.rig.get_partner(player).value];
       });
   return context_.now - warm_up_start_ >= timeout || is_cue_due ||
-         std::ranges::count(delivered, true) == std::ssize(context_.rig.list_nodes(Role::kPlayer));
+         static_cast<std::size_t>(std::ranges::count(delivered, true)) ==
+             kSlotCount * surfaces_.to_vector().size();
 }
 
 SurfaceSet Presenter::present_tick(Duration lateness, const SurfaceSet& out_of_service) {
   const auto release = log_.store.get_release();
   log_.store.write_marker(release, open_tick_);
-  clock_.set_presented_tick(open_tick_, release);
+  auto history = log_.timeline.advance_to(open_tick_).history;
+  const bool is_in_doubt =
+      member_.state.doubts.find_first_frame().value_or(open_tick_ + 1) <= open_tick_;
+  if (is_in_doubt) {
+    context_.record_event("tick_in_doubt");
+    // No record matches, so every surface is blank rather than wrong.
+    history.cue_sequence = -1;
+  } else {
+    clock_.set_presented_tick(open_tick_, release);
+  }
 
   const bool is_late = lateness > context_.rig.frame_rate.get_period();
-  auto records =
-      switcher_.close_tick(open_tick_, log_.timeline.advance_to(open_tick_).history, is_late);
+  auto records = switcher_.close_tick(open_tick_, history, is_late || is_in_doubt);
   if (!is_late) holds_.observe_tick(log_.get_offered_position());
   outputs_.add_tick(open_tick_, records);
 
@@ -122,8 +153,8 @@ SurfaceSet Presenter::present_tick(Duration lateness, const SurfaceSet& out_of_s
   }
   check_executions(presented, out_of_service);
   recorder_.record_tick({open_tick_, context_.now, lateness, release.index, std::move(records),
-                         log_.store.get_mute() != MuteState::kOff,
-                         clock_.take_downtime(open_tick_)});
+                         log_.store.get_mute() != MuteState::kOff, clock_.take_downtime(open_tick_),
+                         log_.is_paired ? member_.round.epochs.at(pair_) : SinkEpoch()});
   return presented;
 }
 
@@ -144,9 +175,9 @@ SurfaceSet Presenter::get_dark_surfaces() const {
   if (is_presenting()) return switcher_.get_dark_surfaces() | holds_.get_blocking_surfaces();
   // Presentation may be waiting for a release, which a surface without players must not block.
   // But it waits longer for one of the rendering players, or no other node might have that release.
-  const auto unready = players_.find_unready_surfaces() | startup_holds_.get_blocking_surfaces();
-  const bool expects_player =
-      unready == context_.rig.get_all_surfaces() && context_.now - record_time_ < kDarkDelay;
+  const auto unready =
+      (players_.find_unready_surfaces() & surfaces_) | startup_holds_.get_blocking_surfaces();
+  const bool expects_player = unready == surfaces_ && context_.now - record_time_ < kDarkDelay;
   const auto delay = expects_player ? kColdWarmUpTimeout : kDarkDelay;
   if (context_.now - tick_start_time_ < delay) return {};
   return unready | players_.find_diverged_surfaces(log_.entries);
@@ -171,6 +202,8 @@ LocalTime Presenter::get_tick_deadline() const {
 
 SurfaceInputs Presenter::get_surface_inputs() {
   SurfaceInputs inputs{players_, is_presenting() ? &unheld_entries_ : nullptr, get_dark_surfaces()};
+  inputs.unserved = unserved_surfaces_;
+  inputs.has_second_copy = member_.round.members.size() > 1;
   for (SurfaceId surface; surface.value < context_.rig.surfaces.size(); ++surface) {
     if (switcher_.get_statuses()[surface.value].on_air && !holds_.is_behind(surface))
       inputs.ready.insert(surface);
@@ -189,6 +222,14 @@ void Presenter::prepare_release(LogPosition position) {
 }
 
 void Presenter::update_players(const ReleaseDecision& decision) {
+  // The witness learns each release first.
+  const auto& round = member_.round;
+  release_publisher_.set_early_updates(
+      round.witness == context_.id || round.members.empty() ||
+      (context_.rig.get_pair(round.witness) != pair_ &&
+       std::ranges::find(round.members, pair_, [&](const SinkMember& member) {
+         return context_.rig.get_pair(member.sink);
+       })->sink == context_.id));
   release_publisher_.poll(log_.get_offered_position(), log_.store.get_release(), decision,
                           log_.confirmations.get_missing_surfaces());
   const auto previous_count = repair_count_;

@@ -25,6 +25,8 @@ class Presenter {
   void start_ticks();
   /// Returns whether any was due.
   bool close_due_ticks(const SurfaceSet& out_of_service);
+  /// Until SinkLog::may_present and a warm-up start it again.
+  void stop_presentation();
   /// Called just before the release advances to `position`.
   void prepare_release(LogPosition position);
   /// Sends the release, the requests for the holds that `decision` awaits, and repairs.
@@ -34,6 +36,7 @@ class Presenter {
   [[nodiscard]] bool is_presenting() const { return log_.is_presented; }
   /// The next tick to close. It advances whenever the clock runs, also before presentation starts.
   [[nodiscard]] ShowFrame get_open_tick() const { return open_tick_; }
+  [[nodiscard]] ShowFrame get_first_presented_tick() const { return first_presented_tick_; }
   [[nodiscard]] SurfaceInputs get_surface_inputs();
   [[nodiscard]] SurfaceSet get_dark_surfaces() const;
   [[nodiscard]] std::vector<SurfaceStatus> get_surface_statuses() const;
@@ -47,6 +50,7 @@ class Presenter {
 
  private:
   [[nodiscard]] bool is_warm_up_over();
+  void start_presentation();
   /// Returns the surfaces that were not blank.
   SurfaceSet present_tick(Duration lateness, const SurfaceSet& out_of_service);
   void check_executions(const SurfaceSet& presented, const SurfaceSet& out_of_service);
@@ -58,6 +62,10 @@ class Presenter {
   ReferenceClock& clock_;
   LoadMonitor& load_;
   TickRecorder& recorder_;
+  const MemberMarker& member_ = log_.store.get_member_marker();
+  std::size_t pair_ = context_.rig.get_pair(context_.id);
+  SurfaceSet surfaces_ = context_.rig.get_pair_surfaces(pair_);
+  SurfaceSet unserved_surfaces_ = context_.rig.get_all_surfaces() - surfaces_;
   Switcher switcher_{context_, log_.store.get_registers()};
   PlayerTable players_{context_};
   HoldMonitor holds_{context_, players_};
@@ -70,6 +78,7 @@ class Presenter {
   OutputStage outputs_{context_.rig};
 
   ShowFrame open_tick_;
+  ShowFrame first_presented_tick_;
   LocalTime tick_start_time_;
   LocalTime record_time_ = kDistantPast;
   LocalTime warm_up_start_ = kDistantFuture;

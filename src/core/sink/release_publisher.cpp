@@ -122,7 +122,8 @@ void ReleasePublisher::request_reports(const ReleaseDecision& decision,
   // The wait ends only with the last answer, so the budget must cover all of them. Many answers
   // would delay the holds that are on their way.
   const bool is_small = std::ssize(optional) <= kMaxConcurrentRequestCount;
-  if (!optional.empty() && (is_small || decision.blocking_surfaces.empty()) &&
+  if (sends_early_updates_ && !optional.empty() &&
+      (is_small || decision.blocking_surfaces.empty()) &&
       context_.check_deadline(std::max(load_.get_ready_time(2 * std::ssize(optional)),
                                        is_small ? kDistantPast : players_.get_idle_time())))
     overdue.insert(overdue.end(), optional.begin(), optional.end());

@@ -27,6 +27,8 @@ class ReleasePublisher {
   /// `limit` is the position that the players should hold.
   void poll(LogPosition limit, LogPosition release, const ReleaseDecision& decision,
             const SurfaceSet& unconfirmed_surfaces);
+  /// Players answer both sinks of a pair, so only one of them sends the messages from the budget.
+  void set_early_updates(bool is_enabled) { sends_early_updates_ = is_enabled; }
   /// Called when the players start to render a frame.
   void start_tick() { tick_release_ = release_; }
   /// Repeats the release to the players that are not `delivered` and may have rendered `frame`
@@ -71,6 +73,7 @@ class ReleasePublisher {
   LocalTime blocked_time_ = kDistantFuture;
   /// Set until an announcement finds that every player has the release.
   bool is_announcement_needed_ = false;
+  bool sends_early_updates_ = true;
   ShowFrame announced_frame_;
   /// The earliest among the cues that were released since the last announcement.
   std::optional<ShowFrame> cue_frame_;

@@ -18,7 +18,7 @@ LogIndex find_last_fitting_index(SurfaceId surface, const ReleaseInputs& inputs)
 
 /// By surface, the highest index up to `last` that can be released without spoiling its picture.
 std::vector<LogIndex> find_permitted_indexes(LogIndex last, const ReleaseInputs& inputs) {
-  const auto all_surfaces = inputs.rig.get_all_surfaces();
+  const auto all_surfaces = inputs.rig.get_all_surfaces() - inputs.surfaces.unserved;
   const auto exempt_surfaces = inputs.surfaces.dark | inputs.request.out_of_service;
   std::vector<LogIndex> held(inputs.rig.surfaces.size());
   SurfaceSet lagging;
@@ -44,7 +44,7 @@ std::vector<LogIndex> find_permitted_indexes(LogIndex last, const ReleaseInputs&
 
   // Every cue changes `cue_sequence` on every surface, so each must have or get the entries. Some
   // player must have them already, or a sink that restarts without its disk could not fetch them.
-  const auto highest_held = std::ranges::max(held);
+  const auto highest_held = inputs.surfaces.has_second_copy ? last : std::ranges::max(held);
   (all_surfaces - exempt_surfaces).visit_members([&](SurfaceId surface) {
     auto& index = permitted[surface.value];
     index = std::min(index, highest_held);

@@ -16,6 +16,10 @@ struct SurfaceInputs {
   SurfaceSet dark;
   /// Presented on the last tick, and not behind with their holds.
   SurfaceSet ready;
+  /// Another pair answers for them.
+  SurfaceSet unserved;
+  /// Another sink holds every released entry.
+  bool has_second_copy = false;
 };
 
 struct ReleaseInputs {

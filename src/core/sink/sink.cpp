@@ -29,6 +29,9 @@ void Sink::receive_message(const Origin& origin, const Message& message) {
       Overloaded{
           [&](const PlayerReport& report) { presenter_.receive_report(origin, report); },
           [&](const ReleaseRequest& request) { arbiter_.receive_request(origin.node, request); },
+          [&](const MemberUpdate& update) { arbiter_.receive_update(update); },
+          [&](const SinkProbe& probe) { context_.send_message(origin.node, probe); },
+          [&](const SinkStatus& status) { statuses_.receive_status(origin, status, std::nullopt); },
           [&](const FeedUpdate& update) {
             lost_release_.observe_update(origin.node, update, release);
             log_.receive_update(origin.node, update);
@@ -109,24 +112,38 @@ void Sink::poll() {
     log_.store.discard_marker();
   log_.feed.poll(log_.store.get_release());
   log_.follow_log();
-  if (!clock_.is_running()) return;
+  if (clock_.is_running()) {
+    run_ticks(was_running);
+  } else if (log_.is_paired) {
+    // Rounds are adopted, sealed and latched without the time, and an era needs a round.
+    arbiter_.update_membership(false);
+    arbiter_.poll();
+    report_to_voters();
+  }
+}
+
+void Sink::run_ticks(bool was_running) {
   const auto& request = arbiter_.get_leader_link().get_request();
   if (clock_.skip_past(context_.rig.frame_rate.get_frame_start(request.logged_frame)) ||
       !was_running) {
     presenter_.start_ticks();
     control_.observe_clock_start();
   }
+  arbiter_.update_membership(control_.is_merged());
   if (presenter_.close_due_ticks(request.out_of_service) &&
       presenter_.get_surface_statuses() != reported_statuses_)
     next_status_time_ = context_.now;
   if (log_.store.has_pending_release()) store_released();
   // The leader's report leaves before the messages to the players.
-  presenter_.update_players(arbiter_.poll());
+  if (const auto decision = arbiter_.poll()) presenter_.update_players(*decision);
   report_to_voters();
   load_.count_messages(std::ssize(context_.outbox));
 }
 
 void Sink::report_to_voters() {
+  if (const std::pair membership(context_.sink_round.position, is_presenting());
+      log_.is_paired && std::exchange(reported_membership_, membership) != membership)
+    next_status_time_ = context_.now;
   if (context_.check_interval(next_media_report_time_, kMediaReportInterval))
     media_table_.send_to_voters();
   if (context_.check_interval(next_status_time_, kStatusInterval)) {
@@ -142,17 +159,30 @@ bool Sink::store_released() {
                                                                     : log_.store.get_clock_bound());
 }
 
+SinkStatus Sink::make_status() const {
+  return {log_.store.get_release(),
+          std::max({arbiter_.get_leader_link().get_request().round.term,
+                    log_.entries.get_last_position().term, context_.sink_round.position.term}),
+          arbiter_.can_run_cues(),
+          recorder_.is_failing(),
+          presenter_.get_surface_statuses(),
+          clock_.is_running() ? clock_.to_show_time(context_.now) : ShowTime(),
+          log_.store.get_mute(),
+          arbiter_.get_release_margin(),
+          log_.store.get_registers().digest,
+          presenter_.get_recent_misses(),
+          log_.store.is_failing(),
+          context_.sink_round,
+          log_.is_paired ? log_.store.get_member_marker().state.id : Incarnation(),
+          log_.is_paired ? presenter_.get_first_presented_tick() : ShowFrame()};
+}
+
 void Sink::send_status() {
-  reported_statuses_ = presenter_.get_surface_statuses();
-  context_.multicast_message(
-      context_.rig.list_nodes(Role::kVoter),
-      SinkStatus{log_.store.get_release(),
-                 std::max(arbiter_.get_leader_link().get_request().round.term,
-                          log_.entries.get_last_position().term),
-                 arbiter_.can_run_cues(), recorder_.is_failing(), reported_statuses_,
-                 clock_.to_show_time(context_.now), log_.store.get_mute(),
-                 arbiter_.get_release_margin(), log_.store.get_registers().digest,
-                 presenter_.get_recent_misses(), log_.store.is_failing()});
+  auto status = make_status();
+  reported_statuses_ = status.surfaces;
+  auto nodes = context_.rig.list_voters_and_sinks();
+  std::erase(nodes, context_.id);
+  context_.multicast_message(nodes, std::move(status));
 }
 
 ClusterStatus Sink::get_status() const {
@@ -178,8 +208,22 @@ ClusterStatus Sink::get_status() const {
     status.leader = request.leader;
     status.healthy_voters = request.healthy_voters;
   }
-  status.derive_readiness(context_.rig, arbiter_.can_run_cues());
+  if (log_.is_paired) merge_sink_statuses(status);
+  status.derive_readiness(context_.rig, log_.is_paired || arbiter_.can_run_cues());
   return status;
+}
+
+void Sink::merge_sink_statuses(ClusterStatus& status) const {
+  auto statuses = statuses_;
+  statuses.set_status({context_.id, context_.incarnation}, make_status());
+  statuses.describe_sinks(status);
+  const auto& merged = statuses.get_status();
+  status.presenting = merged.presenting;
+  status.frame_log_failing = merged.frame_log_failing;
+  status.cue_log_failing = merged.cue_log_failing;
+  status.surfaces = merged.surfaces;
+  status.mute = merged.mute;
+  status.misses = merged.misses;
 }
 
 bool Sink::can_supply_release() const {

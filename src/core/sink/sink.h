@@ -1,6 +1,7 @@
 #pragma once
 
 #include "model/media_table.h"
+#include "model/sink_status_table.h"
 #include "sink/lost_release_detector.h"
 #include "sink/output_control.h"
 #include "sink/release_arbiter.h"
@@ -35,8 +36,11 @@ class Sink final : public Node {
  private:
   void handle_command(const Origin& origin, const SinkCommand& command);
   void handle_clock_reply(const Origin& origin, const ClockReply& reply);
+  void run_ticks(bool was_running);
   void report_to_voters();
+  [[nodiscard]] SinkStatus make_status() const;
   void send_status();
+  void merge_sink_statuses(ClusterStatus& status) const;
 
   NodeContext& context_;
   TickRecorder& recorder_;
@@ -44,10 +48,13 @@ class Sink final : public Node {
   ReferenceClock clock_;
   LoadMonitor load_{context_};
   Presenter presenter_{context_, log_, clock_, load_, recorder_};
-  ReleaseArbiter arbiter_{context_, log_, clock_, presenter_};
+  ReleaseArbiter arbiter_{context_, log_, clock_, presenter_, recorder_};
   OutputControl control_{context_, log_.store, clock_, presenter_.get_switcher()};
   MediaTable media_table_{context_};
   LostReleaseDetector lost_release_{context_};
+  SinkStatusTable statuses_{context_};
+  /// The round and the presentation state in the last status.
+  std::pair<LogPosition, bool> reported_membership_;
   bool needs_restart_ = false;
   std::vector<SurfaceStatus> reported_statuses_;
   LocalTime next_media_report_time_ = kDistantPast;

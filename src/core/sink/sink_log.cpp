@@ -3,9 +3,12 @@
 namespace cuelock {
 
 SinkLog::SinkLog(NodeContext& context, Disk& disk)
-    : store(context, disk),
+    : is_paired(context.rig.has_sink_pairs()),
+      store(context, disk),
       feed(context, store.get_stored_log()),
       entries(feed.get_log()),
+      confirmations(context.rig.get_all_surfaces() -
+                    context.rig.get_pair_surfaces(context.rig.get_pair(context.id))),
       timeline(context, entries, feed.get_snapshots(), [this](const TimedRequest& request) {
         confirmations.add_request(request);
         panics.add_request(request);
@@ -28,7 +31,7 @@ void SinkLog::receive_update(NodeId source, const FeedUpdate& update) {
 void SinkLog::follow_log() {
   // Until the sink can present or release, the timeline would only accumulate the whole history.
   if (!is_presented && !has_current_release() &&
-      (limit == LogPosition() || !entries.contains(limit))) {
+      (is_paired || limit == LogPosition() || !entries.contains(limit))) {
     feed.fold_old_entries();
     return;
   }
@@ -36,7 +39,7 @@ void SinkLog::follow_log() {
   confirmations.forget_decided(timeline.get_decided_index());
 }
 
-void SinkLog::advance_release(LogPosition position, ShowFrame closed_tick) {
+void SinkLog::advance_release(LogPosition position, std::optional<ShowFrame> closed_tick) {
   confirmations.start_release(store.get_release().index);
   store.write_marker(position, closed_tick);
   follow_log();

@@ -18,11 +18,11 @@ struct SinkLog {
   /// Brings the timeline up to date.
   void follow_log();
   /// Makes `position` the release.
-  void advance_release(LogPosition position, ShowFrame closed_tick);
+  void advance_release(LogPosition position, std::optional<ShowFrame> closed_tick);
 
-  /// True if the release is exact and the log has it.
+  /// True if the log has the release and, for a single sink, that is exact.
   [[nodiscard]] bool has_current_release() const {
-    return store.get_marked_tick() && entries.contains(store.get_release());
+    return (is_paired || store.get_marked_tick()) && entries.contains(store.get_release());
   }
   /// Null while some entries are only a player's projection.
   [[nodiscard]] const Log* get_complete_entries() const {
@@ -33,6 +33,7 @@ struct SinkLog {
     return entries.contains(limit) ? std::max(limit, store.get_release()) : store.get_release();
   }
 
+  const bool is_paired;
   SinkStore store;
   FeedFollower feed;
   const Log& entries;
@@ -41,6 +42,8 @@ struct SinkLog {
   Timeline timeline;
   /// ReleaseRequest::limit of the current round.
   LogPosition limit;
+  /// False while a sink of a pair must put out nothing.
+  bool may_present = !is_paired;
   /// Once set, the timeline follows the log even while that lacks the release.
   bool is_presented = false;
 };

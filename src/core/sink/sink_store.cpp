@@ -1,5 +1,6 @@
 #include "sink/sink_store.h"
 
+#include "wire/message_codec.h"
 #include "wire/operation_codec.h"
 
 namespace cuelock {
@@ -63,30 +64,49 @@ SinkStore::SinkStore(NodeContext& context, Disk& disk)
     has_mute = true;
   }
   if (has_mute) state.registers.merge_writes({&mute, 1});
+  member_.state.id = context.incarnation;
+  // A marker from the time before a replacement belongs to a member that is off air for good.
+  if (auto member = decode_member_marker(disk.read_member_marker());
+      member && member->state.id != Incarnation() &&
+      !context.hosts.is_replaced(context.id, member->state.id)) {
+    member_ = *std::move(member);
+    release_ = marked_tick_ ? std::max(release_, member_.state.release) : member_.state.release;
+  }
   if (release_ < file_.get_log().get_last_position()) {
     context.record_event("stale_marker_discarded");
     discard_marker();
   }
+  member_.state.release = release_;
 }
 
 void SinkStore::discard_marker() {
   release_ = file_.get_log().get_last_position();
   marked_tick_.reset();
+  member_ = {.state = {.id = context_.incarnation, .release = release_}};
+  stored_member_.reset();
   disk_.write_marker(std::nullopt);
 }
 
-void SinkStore::write_marker(LogPosition release, ShowFrame tick) {
+void SinkStore::write_member_marker() {
+  if (!rig_.has_sink_pairs() || stored_member_ == member_) return;
+  stored_member_ = member_;
+  disk_.write_member_marker(encode_member_marker(member_));
+}
+
+void SinkStore::write_marker(LogPosition release, std::optional<ShowFrame> tick) {
   const bool has_long_backlog = release_.index - file_.get_log().get_last_index() >
                                 kMaxIntervalsPerWrite * rig_.snapshot_interval;
   if (release != release_ && !is_failing() && !has_long_backlog)
     pending_releases_.push_back(
         {release_.index, release.index, context_.now + kReleaseStoreTimeout});
   release_ = release;
-  marked_tick_ = tick;
+  write_member_marker();
+  if (tick) marked_tick_ = tick;
+  if (!marked_tick_) return;
   const auto mute = get_registers().get_write(rig_.get_mute_register());
   const auto to_word = [](auto integer) { return static_cast<std::uint64_t>(integer); };
   disk_.write_marker(Marker{to_word(release.term.value), to_word(release.index.value),
-                            tick.value + (to_word(mute.value) * kMuteUnit),
+                            marked_tick_->value + (to_word(mute.value) * kMuteUnit),
                             to_word(mute.version.sink_generation),
                             to_word(mute.version.era.time_since_epoch().count()),
                             to_word(mute.version.time.time_since_epoch().count())});

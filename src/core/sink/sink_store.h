@@ -22,8 +22,18 @@ class SinkStore {
   [[nodiscard]] bool is_hard_state_durable() const { return file_.is_hard_state_durable(); }
   [[nodiscard]] bool is_failing() const { return file_.is_failing(); }
 
-  /// Must precede any use or announcement of `release`, and the presentation of `tick`.
-  void write_marker(LogPosition release, ShowFrame tick);
+  /// Must precede any use or announcement of `release`, and the presentation of `tick`. Only a sink
+  /// of a pair has a release before it has the time.
+  void write_marker(LogPosition release, std::optional<ShowFrame> tick);
+  /// For a sink of a pair. Changes are stored by `write_member_marker`.
+  [[nodiscard]] MemberMarker& get_member_marker() { return member_; }
+  [[nodiscard]] const MemberMarker& get_member_marker() const { return member_; }
+  void write_member_marker();
+  [[nodiscard]] LogPosition get_merged_round() const { return member_.merged_round; }
+  void set_merged_round(LogPosition round) {
+    member_.merged_round = round;
+    write_member_marker();
+  }
   /// True while the results of a recent release wait for its entries to be stored.
   [[nodiscard]] bool has_pending_release() const { return !pending_releases_.empty(); }
   /// The release up to which the entries are stored, or have waited too long for that. Cues that
@@ -63,6 +73,8 @@ class SinkStore {
   WriteAheadLog file_;
   LogPosition release_;
   std::optional<ShowFrame> marked_tick_;
+  MemberMarker member_;
+  std::optional<MemberMarker> stored_member_;
   std::deque<PendingRelease> pending_releases_;
 };
 

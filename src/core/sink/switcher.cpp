@@ -30,6 +30,15 @@ void Switcher::reset_fences(Epoch epoch) {
   for (auto& status : statuses_) status = {.epoch = epoch, .drained = status.drained};
 }
 
+void Switcher::clear_statuses() {
+  for (auto& status : statuses_) {
+    status.on_air = status.standby = std::nullopt;
+    status.dark = false;
+  }
+  std::ranges::fill(blank_counts_, 0);
+  dark_surfaces_ = {};
+}
+
 bool Switcher::receive_record(const Origin& origin, const FrameRecord& record,
                               ShowFrame open_tick) {
   auto& intake = intakes_.at(origin.node.value);
@@ -103,7 +112,9 @@ void Switcher::request_missing_records(ShowFrame tick, const std::vector<bool>& 
   std::vector<NodeId> players;
   for (SurfaceId surface; surface.value < statuses_.size(); ++surface) {
     const auto& status = statuses_[surface.value];
-    if (status.dark || (status.on_air && delivered[status.on_air->value])) continue;
+    if (!surfaces_.contains(surface) || status.dark ||
+        (status.on_air && delivered[status.on_air->value]))
+      continue;
     for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
       const auto player = context_.rig.get_player(surface, slot);
       // If its previous record was late, this one is probably queued too.
@@ -129,10 +140,10 @@ std::vector<ClassifiedRecord> Switcher::close_tick(ShowFrame tick, const CueHist
   };
   std::ranges::stable_sort(records, {}, get_surface);
   for (auto& record : records) record.verdict = classify_record(record, tick, expected);
-  for (SurfaceId surface; surface.value < statuses_.size(); ++surface) {
+  surfaces_.visit_members([&](SurfaceId surface) {
     select_record(surface, tick, std::ranges::equal_range(records, surface, {}, get_surface));
     update_darkness(surface, late);
-  }
+  });
   requested_players_.clear();
   // A record for the next tick may have arrived before a takeover invalidated its epoch.
   for (const auto& early : received_[tick + 1]) {

@@ -39,6 +39,8 @@ class Switcher {
   /// Drops the records of a tick that is not presented.
   void discard_tick(ShowFrame tick) { received_.erase(tick); }
 
+  /// No surface is on air or dark while the sink does not present.
+  void clear_statuses();
   /// Copies the drains from the registers.
   void update_drains();
 
@@ -64,6 +66,7 @@ class Switcher {
 
   NodeContext& context_;
   const OutputRegisters& registers_;
+  SurfaceSet surfaces_ = context_.rig.get_pair_surfaces(context_.rig.get_pair(context_.id));
   std::map<ShowFrame, std::vector<ClassifiedRecord>> received_;
   std::vector<Intake> intakes_;  ///< Indexed by NodeId; the next three by SurfaceId.
   std::vector<Fence> fences_;

@@ -12,7 +12,7 @@ Timeline::Timeline(NodeContext& context, const Log& log, const SnapshotBuilder& 
 
 void Timeline::follow_log(LogIndex release_index) {
   if (release_index < release_index_ || !log_.contains(final_position_) ||
-      final_position_.index < snapshots_.get_position().index) {
+      final_position_.index < snapshots_.get_position().index || voids_reschedule(release_index)) {
     rebuild_state(release_index);
     return;
   }
@@ -23,6 +23,20 @@ void Timeline::follow_log(LogIndex release_index) {
   }
   read_log(release_index);
   if (rebuild_index_ && release_index >= *rebuild_index_) rebuild_state(release_index);
+}
+
+bool Timeline::voids_reschedule(LogIndex release_index) const {
+  return context_.rig.has_sink_pairs() && release_index > release_index_ &&
+         std::ranges::any_of(declarations_, [&](const Declaration& declaration) {
+           return declaration.is_reschedule() && declaration.release_index < release_index &&
+                  release_index < declaration.index;
+         });
+}
+
+LogIndex Timeline::find_last_reschedule() const {
+  const auto last = std::find_if(declarations_.rbegin(), declarations_.rend(),
+                                 std::mem_fn(&Declaration::is_reschedule));
+  return last != declarations_.rend() ? last->index : LogIndex();
 }
 
 const PlaybackState& Timeline::advance_to(ShowFrame frame) {
@@ -64,7 +78,9 @@ void Timeline::read_entries(LogIndex last) {
         std::max(declaration->release_index, snapshots_.get_position().index) <
             final_position_.index)
       request_rebuild(declaration->index);
-    finalize_requests(declaration->release_index);
+    // With sink pairs, a Reschedule that never commits may name a proposal that is never latched.
+    if (!declaration->is_reschedule() || !context_.rig.has_sink_pairs())
+      finalize_requests(declaration->release_index);
     declarations_.push_back(*declaration);
   }
 }

@@ -37,6 +37,8 @@ class Timeline {
   [[nodiscard]] std::vector<ExecutedCue> take_executions() {
     return std::exchange(executions_, {});
   }
+  /// The last one that is not released, or 0.
+  [[nodiscard]] LogIndex find_last_reschedule() const;
   /// `last_index` of the last released Outcome.
   [[nodiscard]] LogIndex get_decided_index() const { return decided_index_; }
   [[nodiscard]] std::vector<MediaNeed> list_media_needs(ShowFrame horizon,
@@ -45,6 +47,8 @@ class Timeline {
   }
 
  private:
+  /// True if the release includes requests that an uncommitted Reschedule has moved in this log.
+  [[nodiscard]] bool voids_reschedule(LogIndex release_index) const;
   void read_log(LogIndex release_index);
   void read_entries(LogIndex last);
 

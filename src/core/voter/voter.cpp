@@ -5,8 +5,6 @@
 namespace cuelock {
 namespace {
 
-constexpr Duration kSinkStatusTimeout = 350ms;
-constexpr Duration kMaxStatusLead = 100ms;
 /// The sink sends its status every 100 ms.
 constexpr Duration kMaxReleaseAge = 150ms;
 /// After this time, a late mute is judged by a log that lacks some of the sink's release.
@@ -33,8 +31,7 @@ Voter::Voter(NodeContext& context, Disk& disk)
       snapshots_(context, log_),
       server_(context, log_, snapshots_),
       media_table_(context),
-      sink_fetcher_(context, log_, {context.rig.get_arbiter()}) {
-  sink_status_.surfaces.resize(context.rig.surfaces.size());
+      sink_fetcher_(context, log_, context.rig.list_sinks()) {
   gateway_.observe_clock(clock_.get_bound());
   publish_assignments();
 }
@@ -54,20 +51,25 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
           [&](const LevelCopyReply& reply) { level_replicator_.receive_reply(origin.node, reply); },
           [&](const ReleaseRequest& request) {
             relay_time_ = origin.arrival;
-            context_.send_message(context_.rig.get_arbiter(), request);
+            context_.send_message(context_.rig.get_sink(request.sink_index), request);
+          },
+          [&](const MemberUpdate& update) { context_.send_message(update.receiver, update); },
+          [&](const SinkProbe& probe) { sink_monitor_.receive_answer(origin, probe); },
+          [&](const SinkObservation& observation) {
+            sink_monitor_.receive_observation(origin, observation);
           },
           [&](const ReleaseReport& report) { handle_release_report(origin, report); },
           [&](const SinkStatus& status) {
             if (context_.now - sink_status_arrival_ > kSinkStatusTimeout || log_.contains(release_))
               release_lag_start_ = context_.now;
             sink_status_arrival_ = origin.arrival;
-            handle_sink_status(origin.incarnation, status);
+            handle_sink_status(origin, status);
           },
-          [&](const FeedUpdate& update) { adopt_released_entries(update); },
+          [&](const FeedUpdate& update) { adopt_released_entries(origin.node, update); },
           [&](const FetchRequest& request) { server_.serve_fetch(origin.node, request, release_); },
           [&](const MediaReport& report) { handle_media_report(origin, report); },
           [&](const TimecodeReport& report) { timecode_.receive_report(origin.node, report); },
-          [&](const OutputReport& report) { outputs_ = report; },
+          [&](const OutputReport& report) { sinks_.receive_outputs(origin.node, report); },
           [&](const SinkCommandReply& reply) {
             command_client_.receive_reply(origin.incarnation, reply);
           },
@@ -96,8 +98,8 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
 
 void Voter::handle_release_report(const Origin& origin, const ReleaseReport& report) {
   // A new leader may not know yet that the assignment is committed and another sink is presenting.
-  if (state_machine_.get_state().hosts.get_latest().is_replaced(context_.rig.get_arbiter(),
-                                                                report.sink_incarnation)) {
+  if (state_machine_.get_state().hosts.get_latest().is_replaced(
+          context_.rig.get_sink(report.sink_index), report.sink_incarnation)) {
     return;
   }
   release_ = std::max(release_, report.release);
@@ -128,28 +130,29 @@ void Voter::handle_media_report(const Origin& origin, const MediaReport& report)
     context_.send_message(*leader, report, Delivery::kDeferred);
 }
 
-void Voter::handle_sink_status(Incarnation sink, const SinkStatus& status) {
-  command_client_.observe_sink(sink, status);
-  // A delayed status from an ended sink is early or, if nobody learned of that sink's era, far
-  // ahead.
-  const auto time = clock_.get_show_time(context_.now).value_or(status.sent_at);
-  if (is_sink_reachable() &&
-      (status.sent_at < sink_status_.sent_at || status.sent_at > time + kMaxStatusLead))
-    return;
-  sink_status_ = status;
-  sink_status_time_ = context_.now;
+void Voter::handle_sink_status(const Origin& origin, const SinkStatus& status) {
+  command_client_.observe_sink(origin.incarnation, status);
+  observe_sink_round(status.round);
+  if (!sinks_.receive_status(origin, status, clock_.get_show_time(context_.now))) return;
   release_ = std::max(release_, status.release);
-  if (sequencer_) sequencer_->log_takeovers(status);
+  if (sequencer_) sequencer_->log_takeovers(sink_status_);
 }
 
-void Voter::adopt_released_entries(const FeedUpdate& update) {
+void Voter::observe_sink_round(const SinkRound& round) {
+  if (round.position <= context_.sink_round.position) return;
+  context_.sink_round = round;
+  // A leader's next round must follow every committed one.
+  if (raft_.is_leader()) raft_.observe_term(round.position.term);
+  drop_stale_sequencer();
+}
+
+void Voter::adopt_released_entries(NodeId sink, const FeedUpdate& update) {
   if (raft_.get_leader() || !lacks_released_entries()) return;
   const auto previous_last = log_.get_last_position();
   auto slice = update.slice;
   slice.truncate_after(update.release.index);
   raft_.adopt_released_slice(slice);
-  sink_fetcher_.observe_update(context_.rig.get_arbiter(), update,
-                               log_.get_last_position() != previous_last);
+  sink_fetcher_.observe_update(sink, update, log_.get_last_position() != previous_last);
 }
 
 void Voter::poll() {
@@ -160,14 +163,17 @@ void Voter::poll() {
 
   RecoveryPermission permission{.forced = context_.now < forced_until_};
   if (is_sink_reachable()) permission.sink_term = sink_status_.term;
-  permission.is_sink_log_unknown =
-      sink_status_.cue_log_failing && sink_status_.release == LogPosition();
+  permission.is_sink_log_unknown = sinks_.is_any_log_unknown();
   raft_.poll(!lacks_released_entries(), permission);
   if (!raft_.get_leader() && lacks_released_entries()) {
     sink_fetcher_.set_recovery_forced(permission.forced);
     sink_fetcher_.poll(log_.get_position(raft_.get_commit_index()), true);
   }
   release_ = std::max(release_, raft_.get_notice().release);
+  if (context_.rig.has_sink_pairs()) {
+    sink_monitor_.poll(raft_.get_healthy_voters());
+    raft_.offer_leadership(placement_.find_successors(raft_.get_leader()));
+  }
   drop_stale_sequencer();
   // New entries leave for the disk and the other nodes first. The next poll applies them. A
   // candidate cannot wait: it must know the replaced hosts before their votes arrive.
@@ -185,6 +191,7 @@ void Voter::poll() {
 void Voter::process_requests() {
   state_machine_.follow_log();
   publish_assignments();
+  observe_sink_round(state_machine_.get_state().get_committed_sink_round(raft_.get_commit_index()));
   if (raft_.is_leader() && !sequencer_) {
     sequencer_.emplace(context_, store_, state_machine_, clock_, media_table_, snapshots_,
                        log_.contains(release_) ? release_.index : LogIndex());
@@ -203,7 +210,8 @@ void Voter::process_requests() {
   if (sequencer_) {
     sequencer_->chase_timecode(timecode_);
     sequencer_->poll(raft_.get_commit_index(), raft_.get_healthy_voters(),
-                     gateway_.get_outage_starts());
+                     gateway_.get_outage_starts(),
+                     {sink_monitor_.get_verdict(), context_.now < forced_until_});
   }
   advance_snapshot();
 }
@@ -299,7 +307,7 @@ void Voter::force_recovery() {
 
 void Voter::propose_assignment(const HostAssignment& assignment) {
   state_machine_.follow_log();
-  if (!raft_.is_leader() || assignment.node.value >= context_.rig.get_node_count() ||
+  if (!raft_.is_leader() || !context_.rig.has_node(assignment.node) ||
       !has_majority_without(context_.rig, raft_.get_healthy_voters(), assignment.node) ||
       !state_machine_.get_state().hosts.can_append(assignment, context_.hosts)) {
     return;
@@ -312,10 +320,6 @@ void Voter::propose_assignment(const HostAssignment& assignment) {
 void Voter::publish_assignments() {
   assigned_index_ = state_machine_.get_state().hosts.merge_committed(
       assigned_index_, raft_.get_commit_index(), context_.hosts);
-}
-
-bool Voter::is_sink_reachable() const {
-  return context_.now - sink_status_time_ < kSinkStatusTimeout;
 }
 
 bool Voter::lacks_released_entries() const {
@@ -373,7 +377,8 @@ ClusterStatus Voter::get_status() const {
       .misses = sink_status_.misses,
       .show = make_show_status(log_, state_machine_, timecode_, gateway_.get_go_failure(),
                                clock_.get_frame_at(context_.now).value_or(ShowFrame()))};
-  if (status.presenting) status.outputs = outputs_.index_by_surface(context_.rig);
+  if (status.presenting) status.outputs = sinks_.get_outputs();
+  sinks_.describe_sinks(status);
   if (status.leader) status.healthy_voters = raft_.get_healthy_voters();
   status.clock_error = get_clock_error().value_or(Duration());
   if (!status.presenting) {

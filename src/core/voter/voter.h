@@ -6,10 +6,13 @@
 #include "feed/feed_publisher.h"
 #include "feed/feed_server.h"
 #include "feed/fetcher.h"
+#include "model/sink_status_table.h"
 #include "sequencer/sequencer.h"
 #include "voter/gateway.h"
+#include "voter/leader_placement.h"
 #include "voter/level_replicator.h"
 #include "voter/panic_monitor.h"
+#include "voter/sink_monitor.h"
 
 namespace cuelock {
 
@@ -75,15 +78,16 @@ class Voter final : public Node {
  private:
   void handle_release_report(const Origin& origin, const ReleaseReport& report);
   void handle_media_report(const Origin& origin, const MediaReport& report);
-  void handle_sink_status(Incarnation sink, const SinkStatus& status);
-  void adopt_released_entries(const FeedUpdate& update);
+  void handle_sink_status(const Origin& origin, const SinkStatus& status);
+  void observe_sink_round(const SinkRound& round);
+  void adopt_released_entries(NodeId sink, const FeedUpdate& update);
   void publish_assignments();
   void drop_stale_sequencer();
   void process_requests();
   void poll_gateway();
   void advance_snapshot();
 
-  [[nodiscard]] bool is_sink_reachable() const;
+  [[nodiscard]] bool is_sink_reachable() const { return sinks_.is_any_reachable(); }
   [[nodiscard]] bool lacks_released_entries() const;
   [[nodiscard]] bool is_log_stale() const;
   [[nodiscard]] bool is_sequencer_accepting() const;
@@ -99,7 +103,10 @@ class Voter final : public Node {
   ClockFollower clock_;
   VoterStateMachine state_machine_;
   Gateway gateway_;
-  SinkStatus sink_status_;
+  SinkStatusTable sinks_{context_};
+  const SinkStatus& sink_status_ = sinks_.get_status();
+  SinkMonitor sink_monitor_{context_};
+  LeaderPlacement placement_{context_};
   FeedPublisher publisher_;
   SnapshotBuilder snapshots_;
   FeedServer server_;
@@ -112,7 +119,6 @@ class Voter final : public Node {
   PanicMonitor panics_{context_, clock_, state_machine_, gateway_, command_client_, replies_};
   LevelCoalescer levels_{context_, clock_, state_machine_};
   LevelReplicator level_replicator_{context_, store_, levels_, replies_};
-  OutputReport outputs_;
 
   /// The highest release that this voter has heard of. Its log may not have it yet.
   LogPosition release_;
@@ -121,8 +127,6 @@ class Voter final : public Node {
 
   bool is_apply_postponed_ = false;
   LocalTime raft_arrival_time_ = kDistantPast;
-  LocalTime sink_status_time_ = kDistantPast;
-  /// Earlier than `sink_status_time_` if the status waited in the socket.
   LocalTime sink_status_arrival_ = kDistantPast;
   /// The arrival of the last ReleaseRequest that this voter has passed on to the sink.
   LocalTime relay_time_ = kDistantPast;

@@ -54,17 +54,30 @@ CUELOCK_SCHEMA(LevelCopy, moves, sequence)
 CUELOCK_SCHEMA(LevelCopyReply, copy_sender, sequence)
 CUELOCK_SCHEMA(TimecodeReading, source, rank, timecode, rolling)
 CUELOCK_SCHEMA(TimecodeReport, reading, frame_start)
+CUELOCK_SCHEMA(DoubtList::Step, last_index, frame)
+CUELOCK_SCHEMA(DoubtList, steps)
+// The marker stores these two, so only ever append to them.
+CUELOCK_SCHEMA(MemberState, id, release, held, doubts, proposal, is_closed, is_sealed)
+CUELOCK_SCHEMA(MemberMarker, state, round, promised_round, merged_round, has_started_era)
+CUELOCK_SCHEMA(MemberUpdate, sender, receiver, round, round_entry, state, permitted_index,
+               is_repeat)
+CUELOCK_SCHEMA(MemberReport, id, round, promised_round, is_sealed, proposal, held, is_closed,
+               can_hold, needs_era, has_started_era, asserted_epoch)
+CUELOCK_SCHEMA(SinkProbe, prober, sent_at)
+CUELOCK_SCHEMA(SinkObservation, silent_sinks, steady_sinks)
 CUELOCK_SCHEMA(Round, term, counter)
 CUELOCK_SCHEMA(ReleaseRequest, leader, round, sink_incarnation, reschedule_index, limit,
-               decided_index, out_of_service, healthy_voters, sequence, logged_frame)
+               decided_index, out_of_service, healthy_voters, sequence, logged_frame, sink_index,
+               sink_round, sealed_round, dark_surfaces)
 CUELOCK_SCHEMA(SinkLoad, cutoff_advance, is_congested)
 CUELOCK_SCHEMA(ReleaseReport, round, sink_incarnation, clock_era, presenting, release, outcome,
                dark_surfaces, is_release_unknown, sequence, presented_time, presented_release,
-               request_sequence, load)
+               request_sequence, load, clock_generation, sink_index, member)
 CUELOCK_SCHEMA(SurfaceStatus, epoch, takeover_frame, on_air, standby, dark, content_differs,
                blocks_cues, drained)
 CUELOCK_SCHEMA(SinkStatus, release, term, presenting, frame_log_failing, surfaces, sent_at, mute,
-               release_margin, register_digest, misses, cue_log_failing)
+               release_margin, register_digest, misses, cue_log_failing, round, member_id,
+               presenting_since)
 CUELOCK_SCHEMA(SinkCommand, verb, player, writes, sequence, max_release_index, panic_frame)
 CUELOCK_SCHEMA(SinkCommandReply, sender, sequence, refusal)
 CUELOCK_SCHEMA(RegisterUpdate, writes, round, is_merged, is_query)
@@ -121,6 +134,14 @@ std::string encode_message(const Message& message) {
 
 std::optional<Message> decode_message(std::string_view bytes) {
   return decode_optional<Message>(bytes);
+}
+
+std::string encode_member_marker(const MemberMarker& marker) {
+  return wire::encode_fields(marker);
+}
+
+std::optional<MemberMarker> decode_member_marker(std::string_view bytes) {
+  return decode_optional<MemberMarker>(bytes);
 }
 
 std::string encode_log_record(const LogRecord& record) {

@@ -54,6 +54,8 @@ class FileDisk final : public Disk {
 
   [[nodiscard]] std::optional<Marker> read_marker() override { return marker_.read_marker(); }
   void write_marker(const std::optional<Marker>& marker) override { marker_.write_marker(marker); }
+  [[nodiscard]] std::string read_member_marker() override { return marker_.read_member_marker(); }
+  void write_member_marker(std::string_view bytes) override { marker_.write_member_marker(bytes); }
 
   [[nodiscard]] PageStore& get_page_store() override { return spill_file_; }
 

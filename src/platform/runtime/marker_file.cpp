@@ -7,6 +7,7 @@
 #include <atomic>
 #include <thread>
 
+#include "base/invariant.h"
 #include "base/time.h"
 #include "storage/log_format.h"
 #include "system/system_call.h"
@@ -14,7 +15,7 @@
 namespace cuelock {
 namespace {
 
-constexpr std::uint64_t kMarkerFormatVersion = 2;
+constexpr std::uint64_t kMarkerFormatVersion = 3;
 constexpr std::size_t kVersion1SlotLength = 3;
 constexpr std::uint64_t kNoSlot = 2;
 /// The kernel may release the lock of a killed process some time after it has been reaped.
@@ -37,6 +38,13 @@ struct MarkerFile::Content {
   std::atomic<std::uint64_t> version;
   std::atomic<std::uint64_t> active_slot;
   std::array<Marker, 2> slots;
+
+  struct MemberSlot {
+    std::uint64_t byte_count;
+    std::array<char, kMaxMemberMarkerBytes> bytes;
+  };
+  std::atomic<std::uint64_t> active_member_slot;
+  std::array<MemberSlot, 2> member_slots;
 };
 
 MarkerFile::MarkerFile(const std::filesystem::path& path)
@@ -47,6 +55,9 @@ MarkerFile::MarkerFile(const std::filesystem::path& path)
   check_system_call(try_lock(), "another process runs this node and has locked " + path.string());
 
   // A new file has version 0. Losing the marker of an unknown version is as safe as a reboot.
+  if (content_->version != kMarkerFormatVersion) content_->active_member_slot = kNoSlot;
+  // Version 2 lacks only the member slots.
+  if (content_->version == 2) content_->version = kMarkerFormatVersion;
   if (content_->version != kMarkerFormatVersion) {
     // Both slots of version 1 lie within slot 0, so slot 1 is free for the migrated marker.
     const std::uint64_t slot = content_->version == 1 ? content_->active_slot.load() : kNoSlot;
@@ -69,7 +80,24 @@ std::optional<Marker> MarkerFile::read_marker() {
 void MarkerFile::write_marker(const std::optional<Marker>& marker) {
   const std::uint64_t inactive_slot = content_->active_slot == 0 ? 1 : 0;
   if (marker) content_->slots[inactive_slot] = *marker;
+  if (!marker) content_->active_member_slot = kNoSlot;
   content_->active_slot = marker ? inactive_slot : kNoSlot;
+}
+
+std::string MarkerFile::read_member_marker() {
+  const std::uint64_t slot = content_->active_member_slot;
+  if (slot >= kNoSlot) return {};
+  const auto& [byte_count, bytes] = content_->member_slots[slot];
+  return {bytes.data(), std::min<std::size_t>(byte_count, bytes.size())};
+}
+
+void MarkerFile::write_member_marker(std::string_view bytes) {
+  CUELOCK_INVARIANT(bytes.size() <= kMaxMemberMarkerBytes);
+  const std::uint64_t inactive_slot = content_->active_member_slot == 0 ? 1 : 0;
+  auto& slot = content_->member_slots[inactive_slot];
+  slot.byte_count = bytes.size();
+  std::ranges::copy(bytes, slot.bytes.begin());
+  content_->active_member_slot = inactive_slot;
 }
 
 std::filesystem::path get_player_marker_path(const ClusterConfig& config,
@@ -98,7 +126,9 @@ void migrate_marker(const std::filesystem::path& old_directory, const std::files
   if (old_path == path || !std::filesystem::exists(old_path)) return;
   // A node runs only after this removal, so an old file is never older than the one at `path`.
   MarkerFile old_file(old_path);
-  MarkerFile(path).write_marker(old_file.read_marker());
+  MarkerFile new_file(path);
+  new_file.write_marker(old_file.read_marker());
+  new_file.write_member_marker(old_file.read_member_marker());
   std::filesystem::remove(old_path);
 }
 

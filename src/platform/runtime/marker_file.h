@@ -18,6 +18,9 @@ class MarkerFile final : public MarkerStore {
 
   [[nodiscard]] std::optional<Marker> read_marker() override;
   void write_marker(const std::optional<Marker>& marker) override;
+  /// See Disk::read_member_marker.
+  [[nodiscard]] std::string read_member_marker();
+  void write_member_marker(std::string_view bytes);
 
  private:
   struct Content;

@@ -55,6 +55,7 @@ struct ManualDisk final : Disk {
   MemorySegments segments;
   std::uint64_t segment_bytes = 64 * kDiskBlockBytes;
   std::optional<Marker> marker;
+  std::string member_marker;
   std::optional<LogWrite> pending_write;
   MemoryPageStore page_store;
 
@@ -68,7 +69,12 @@ struct ManualDisk final : Disk {
     return pending_write ? WriteState::kInProgress : WriteState::kSynced;
   }
   std::optional<Marker> read_marker() override { return marker; }
-  void write_marker(const std::optional<Marker>& value) override { marker = value; }
+  void write_marker(const std::optional<Marker>& value) override {
+    marker = value;
+    if (!value) member_marker.clear();
+  }
+  std::string read_member_marker() override { return member_marker; }
+  void write_member_marker(std::string_view bytes) override { member_marker = bytes; }
   PageStore& get_page_store() override { return page_store; }
 
   void complete_write() {

@@ -1,0 +1,95 @@
+#include "sink/peer_links.h"
+
+#include "model/relay_rule.h"
+
+namespace cuelock {
+namespace {
+
+constexpr Duration kMinPeerTimeout = 2ms;
+/// A sink that is not in doubt thereby learns of a round or release that it has missed.
+constexpr Duration kRefreshInterval = 50ms;
+
+}  // namespace
+
+void PeerLinks::observe_update(const MemberUpdate& update) {
+  auto& peer = get_peer(update.sender);
+  peer.round = update.round;
+  const auto& own = marker_.state;
+  const auto& other = update.state;
+  const bool lacks_close = own.is_closed && marker_.round.arbiter == context_.id &&
+                           other.held > std::max(own.proposal, marker_.round.kept);
+  // A sender in another round either needs the entry, or must hear that this sink needs it.
+  peer.is_due = peer.is_due || update.round != marker_.round.position || lacks_close ||
+                (update.is_repeat && other.release < own.release);
+}
+
+void PeerLinks::mark_changes(LogIndex permitted_index) {
+  const auto& round = marker_.round;
+  const auto& state = marker_.state;
+  const bool is_new_round = std::exchange(sent_round_, round.position) != round.position;
+  const bool has_progressed = is_new_round || state.release != sent_state_.release;
+  const bool has_permitted =
+      std::exchange(sent_permitted_index_, permitted_index) != permitted_index;
+  if (!is_new_round && !has_permitted && state == sent_state_) return;
+  const auto previous = std::exchange(sent_state_, state);
+  if (has_progressed) is_waiting_ = false;
+  if (marker_.find_member(context_.id) == nullptr) return;
+
+  if (is_new_round || has_permitted || state.held > previous.held ||
+      state.is_sealed != previous.is_sealed)
+    get_peer(round.arbiter).is_due = true;
+  const bool is_arbiter = round.arbiter == context_.id;
+  if (is_arbiter && state.proposal > previous.proposal) get_peer(round.witness).is_due = true;
+  const bool has_closed = state.is_closed && (is_new_round || !previous.is_closed ||
+                                              state.proposal != previous.proposal);
+  if ((is_arbiter && has_closed) ||
+      (round.witness == context_.id && state.release > std::max(previous.release, round.release))) {
+    for (auto& peer : peers_) peer.is_due = true;
+  }
+}
+
+void PeerLinks::mark_repeats() {
+  const auto& round = marker_.round;
+  const auto timeout = std::max(kMinPeerTimeout, 2 * context_.round_trip);
+  bool is_due = context_.check_interval(next_refresh_time_, kRefreshInterval);
+  if (marker_.state.held <= marker_.state.release) {
+    is_waiting_ = false;
+  } else {
+    // The timer's first copy is the update that started the wait.
+    const bool has_waited = std::exchange(is_waiting_, true);
+    if (!has_waited) retransmission_.reset();
+    is_due = (retransmission_.check_due(context_, timeout) && has_waited) || is_due;
+  }
+  if (!is_due) return;
+  ++relay_attempt_;
+  const auto& rig = context_.rig;
+  for (const auto sink : rig.list_sinks()) {
+    auto& peer = get_peer(sink);
+    if (sink == round.arbiter || sink == round.witness ||
+        rig.get_pair(sink) == rig.get_pair(context_.id) ||
+        (round.arbiter == context_.id && peer.round < round.position))
+      peer.is_due = peer.is_repeat = true;
+  }
+}
+
+void PeerLinks::send_updates(LogIndex permitted_index, VoterSet healthy_voters) {
+  mark_changes(permitted_index);
+  mark_repeats();
+  const auto& round = marker_.round;
+  for (std::size_t index = 0; index < peers_.size(); ++index) {
+    auto& peer = peers_[index];
+    const auto sink = context_.rig.get_sink(index);
+    if (!std::exchange(peer.is_due, false) || sink == context_.id) continue;
+    std::vector destinations{sink};
+    if (const auto relay =
+            choose_relay(context_.rig, healthy_voters, context_.id, sink, relay_attempt_))
+      destinations.push_back(*relay);
+    context_.multicast_message(
+        destinations,
+        MemberUpdate{context_.id, sink, round.position,
+                     peer.round < round.position ? std::optional(round) : std::nullopt,
+                     marker_.state, permitted_index, std::exchange(peer.is_repeat, false)});
+  }
+}
+
+}  // namespace cuelock
