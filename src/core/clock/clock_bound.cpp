@@ -14,12 +14,6 @@ constexpr Duration kMaxUnrecordedTime = 24h;
 
 }  // namespace
 
-std::int64_t to_sink_generation(LogPosition era_round) {
-  // 35 years at 1,000 entries per second.
-  constexpr std::int64_t kIndexLimit = std::int64_t{1} << 40U;
-  return ((era_round.term.value + 1) * kIndexLimit) + era_round.index.value;
-}
-
 void renew_clock_bound(ClockBound& bound, ShowTime now, WallTime wall_time) {
   // Every node computes the same limits, so the leader's causes no second write.
   bound.limit = std::max<ShowTime>(

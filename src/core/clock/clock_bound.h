@@ -12,10 +12,6 @@ namespace cuelock {
 /// The running time that is assumed to be unrecorded where no wall clock bounds it.
 inline constexpr Duration kLostStateMargin = 5min;
 
-/// With sink pairs, ClockBound::sink_generation is the round that started the era. The result keeps
-/// the order of rounds, and is above the host generation of any single sink.
-[[nodiscard]] std::int64_t to_sink_generation(LogPosition era_round);
-
 /// Keeps `bound.limit` ahead of `now` and `bound.wall_origin` current. It changes `bound`, which
 /// causes a disk write, once a second.
 void renew_clock_bound(ClockBound& bound, ShowTime now, WallTime wall_time);

@@ -94,13 +94,13 @@ void ReferenceClock::follow_reply(const Origin& origin, const ClockReply& reply)
 
 bool ReferenceClock::is_locked() const {
   return running_ && (!context_.rig.has_sink_pairs() ||
-                      bound_.sink_generation == to_sink_generation(context_.sink_round.era));
+                      bound_.sink_generation == context_.sink_round.clock_generation);
 }
 
 void ReferenceClock::poll() {
   const auto& rig = context_.rig;
   if (running_ && rig.has_sink_pairs() &&
-      bound_.sink_generation < to_sink_generation(context_.sink_round.era)) {
+      bound_.sink_generation < context_.sink_round.clock_generation) {
     stop_clock();
   } else if (!running_) {
     if (const auto start_time = find_start_time()) start_clock(*start_time);
@@ -114,7 +114,7 @@ void ReferenceClock::poll() {
 std::optional<ShowTime> ReferenceClock::find_start_time() {
   if (!context_.rig.has_sink_pairs()) return search_->find_start_time();
   if (may_start_era()) return search_->find_era_start_time();
-  return search_->find_running_time(to_sink_generation(context_.sink_round.era));
+  return search_->find_running_time(context_.sink_round.clock_generation);
 }
 
 void ReferenceClock::start_clock(ShowTime start_time) {
@@ -133,7 +133,8 @@ void ReferenceClock::start_clock(ShowTime start_time) {
     has_skipped_ = last_time > ShowTime() && bound_.era > previous_bound_.era;
     downtime_start_ = std::min(marked_time || has_skipped_ ? last_time : start_time, start_time);
   } else if (context_.rig.has_sink_pairs()) {
-    bound_.sink_generation = to_sink_generation(*std::exchange(permitted_era_, std::nullopt));
+    bound_.sink_generation = context_.sink_round.clock_generation;
+    permitted_era_.reset();
   } else {
     bound_.sink_generation = get_host_generation(context_.incarnation);
     unchecked_voters_ = search_->get_unchecked_voters();

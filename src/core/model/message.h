@@ -29,7 +29,7 @@ struct ClockBound {
   /// A show time that the clock has not reached.
   ShowTime limit;
   /// The host generation of the last sink that has kept the clock in `era`. For sink pairs, see
-  /// `to_sink_generation`.
+  /// SinkRound::clock_generation.
   std::int64_t sink_generation = 0;
   /// Show time 0 of `era` on the wall clock of the node's own host.
   std::optional<WallTime> wall_origin;

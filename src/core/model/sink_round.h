@@ -38,6 +38,8 @@ struct SinkRound {
   LogPosition kept;
   /// The round that started the clock's current era.
   LogPosition era;
+  /// The ClockBound::sink_generation of that era. It exceeds that of every earlier one.
+  std::int64_t clock_generation = 0;
 
   /// Null unless `sink` is a member.
   [[nodiscard]] const SinkMember* find_member(NodeId sink) const {

@@ -189,7 +189,18 @@ std::optional<SealResult> find_seal_result(const RoundInputs& inputs) {
 SinkRound plan_round(LogPosition position, const RoundInputs& inputs) {
   SinkRound round{.position = position,
                   .epochs = inputs.previous.epochs,
-                  .era = needs_era(inputs) ? position : inputs.previous.era};
+                  .era = inputs.previous.era,
+                  .clock_generation = inputs.previous.clock_generation};
+  if (needs_era(inputs)) {
+    round.era = position;
+    // A single sink uses its host generation, and the sinks may know of a round that is lost.
+    round.clock_generation = std::max(round.clock_generation, kMaxHostGeneration);
+    for (const auto sink : inputs.rig.list_sinks()) {
+      round.clock_generation =
+          std::max(round.clock_generation, inputs.reports.get_row(sink).report.clock_generation);
+    }
+    ++round.clock_generation;
+  }
   // The first round fences the single sink that the rig may have had before.
   round.epochs.resize(inputs.rig.get_pair_count(), position);
   for (std::size_t pair = 0; pair < round.epochs.size(); ++pair) plan_pair(pair, round, inputs);

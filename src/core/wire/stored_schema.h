@@ -70,7 +70,8 @@ CUELOCK_SCHEMA(RefusedRequest, stamped, refusal)
 CUELOCK_SCHEMA(RefusedEntry, index, refusal)
 CUELOCK_SCHEMA(LogPosition, term, index)
 CUELOCK_SCHEMA(SinkMember, sink, id, joined_round)
-CUELOCK_SCHEMA(SinkRound, position, members, arbiter, witness, epochs, release, kept, era)
+CUELOCK_SCHEMA(SinkRound, position, members, arbiter, witness, epochs, release, kept, era,
+               clock_generation)
 CUELOCK_SCHEMA(Reschedule, release_index, frame, out_of_service, refused_entries, decision_frame,
                is_release_unknown, sinks)
 CUELOCK_SCHEMA(UnconfirmedCue, index, surfaces)
