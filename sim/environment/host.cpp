@@ -137,6 +137,8 @@ void Host::enqueue_request(AttemptId attempt, Request request, Arrival backlog) 
 
 void Host::enqueue_sink_command(AttemptId attempt, SinkCommand command) {
   enqueue_input([=, this](LocalTime arrival) {
+    if (process_->sink != nullptr)
+      return process_->sink->submit_command(attempt, command.verb, command.player, {arrival});
     process_->voter->submit_sink_command(attempt, command.verb, command.player,
                                          get_stream_arrival(arrival));
   });
@@ -232,6 +234,7 @@ const PollOutput& Host::poll_process() {
   deliver_inputs();
   context.wake_time = kDistantFuture;
   node->poll();
+  if (sink != nullptr) output_.replies = sink->take_replies();
   output_.assertions = std::exchange(assertions_, {});
   output_.events.swap(context.events);
   output_.messages.swap(context.outbox);

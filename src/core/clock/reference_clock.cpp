@@ -44,7 +44,7 @@ void ReferenceClock::answer_probe(const Origin& origin, const ClockProbe& probe)
   reply.locked = true;
   reply.received_at = estimate_show_time(origin.arrival);
   reply.sent_at = estimate_show_time(context_.now);
-  reply.error = std::min(get_error(), kMaxReportedError);
+  reply.error = get_error();
   reply.source = source_;
   // A restarted arbiter continues the time with its own rate.
   if (follower_ && origin.node == context_.sink_round.arbiter && !probe.is_periodic)
@@ -93,8 +93,10 @@ void ReferenceClock::follow_reply(const Origin& origin, const ClockReply& reply)
 }
 
 bool ReferenceClock::is_locked() const {
-  return running_ && (!context_.rig.has_sink_pairs() ||
-                      bound_.sink_generation == context_.sink_round.clock_generation);
+  const auto& round = context_.sink_round;
+  return running_ &&
+         (!context_.rig.has_sink_pairs() ||
+          (round.era != LogPosition() && bound_.sink_generation == round.clock_generation));
 }
 
 void ReferenceClock::poll() {
@@ -201,6 +203,10 @@ LocalTime ReferenceClock::to_local_time(ShowTime time) const {
   if (!follower_) return LocalTime(time.time_since_epoch() - offset_);
   const auto estimate = follower_->get_estimate()->to_local_time(time);
   return time <= last_reading_.show_time ? std::min(estimate, last_reading_.local_time) : estimate;
+}
+
+Duration ReferenceClock::get_error() const {
+  return follower_ ? std::min(follower_->get_error().value(), kMaxReportedError) : Duration();
 }
 
 bool ReferenceClock::skip_past(ShowTime reached_time) {

@@ -66,10 +66,8 @@ class ReferenceClock {
   /// backwards, it is constant until the estimate has reached it again.
   [[nodiscard]] ShowTime to_show_time(LocalTime time) const;
   [[nodiscard]] LocalTime to_local_time(ShowTime time) const;
-  /// The bound of the difference to the source.
-  [[nodiscard]] Duration get_error() const {
-    return follower_ ? follower_->get_error().value() : Duration();
-  }
+  /// The bound of the difference to the source, or 2.5 ms if that is less.
+  [[nodiscard]] Duration get_error() const;
 
  private:
   [[nodiscard]] bool may_start_era() const { return permitted_era_ == context_.sink_round.era; }

@@ -309,7 +309,7 @@ enum class SinkVerb : std::uint8_t {
 /// After this delay of a panic's mute, an operator may have resumed the show.
 inline constexpr Duration kMaxPanicMuteDelay = 100ms;
 
-/// An operator's command that bypasses the log. A voter repeats it until it is answered.
+/// An operator's command that bypasses the log. A voter or sink repeats it until it is answered.
 struct SinkCommand {
   SinkVerb verb = SinkVerb::kMute;
   NodeId player;
@@ -331,6 +331,9 @@ struct SinkCommandReply {
   Incarnation sender;
   std::int64_t sequence = 0;
   RefusalReason refusal = RefusalReason::kNone;
+  /// With sink pairs: the round that the sink has adopted, and its SinkMember::id.
+  SinkRound round;
+  Incarnation member_id;
 };
 
 /// From a voter, all its registers. From the sink, those that the receiver may lack.

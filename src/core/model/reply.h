@@ -83,6 +83,8 @@ struct Reply {
   std::string dependent_cue;
   /// With kDuplicateGo: it may have been a GO of its own, for `cue_number`.
   bool is_ambiguous_go = false;
+  /// The members on which an acknowledged sink command may not be in effect. It is never stored.
+  std::vector<NodeId> unconfirmed_sinks;
 
   bool operator==(const Reply&) const = default;
 };

@@ -5,6 +5,8 @@ namespace {
 
 /// A failing disk must not block the commands that a voter has queued behind this one.
 constexpr Duration kSyncTimeout = 100ms;
+/// Longer than the clock's search.
+constexpr Duration kMaxPostponement = 150ms;
 
 /// Whether `write` is the mute with which an era begins, and no sink of another era has kept it.
 bool is_era_start(const RegisterWrite& write) {
@@ -13,22 +15,49 @@ bool is_era_start(const RegisterWrite& write) {
 
 }  // namespace
 
-RefusalReason OutputControl::submit_command(SinkVerb verb, NodeId player, Arrival arrival) {
+void OutputControl::submit_command(AttemptId attempt, SinkVerb verb, NodeId player,
+                                   Arrival arrival) {
+  if (!context_.rig.has_sink_pairs()) return start_command({attempt, verb, player, arrival});
+  postponed_commands_.push_back({attempt, verb, player, arrival});
+  postponement_deadline_ = std::min(postponement_deadline_, context_.now + kMaxPostponement);
+}
+
+void OutputControl::start_command(const ClientCommand& client_command) {
+  const auto& [attempt, verb, player, arrival] = client_command;
+  if (relay_.is_full())
+    return replies_.push_back({attempt, make_command_reply(RefusalReason::kOverloaded)});
   if (!clock_.is_running() && verb != SinkVerb::kTakeOver) {
-    std::erase_if(unversioned_commands_, [&](const UnversionedCommand& command) {
-      return command.verb == verb && command.player == player;
+    std::erase_if(unversioned_commands_, [&](const ClientCommand& earlier) {
+      return earlier.verb == client_command.verb && earlier.player == client_command.player;
     });
-    unversioned_commands_.push_back({verb, player, arrival});
+    unversioned_commands_.push_back(client_command);
   }
-  return execute_command(
-      {verb, player, writer_.make_writes(verb, player, arrival, get_current_version())});
+  const SinkCommand command{verb, player,
+                            writer_.make_writes(verb, player, arrival, get_current_version())};
+  const auto refusal = execute_command(command);
+  // With neither the time nor an earlier state, the write may lose to an older one in a restart.
+  if (!clock_.is_running() && refusal == RefusalReason::kNone &&
+      store_.get_clock_bound() == ClockBound())
+    return replies_.push_back({attempt, {ReplyStatus::kUnconfirmed}});
+  if (!context_.rig.has_sink_pairs())
+    return replies_.push_back({attempt, make_command_reply(refusal)});
+  // A mute does not wait for the relay of earlier commands.
+  if (verb == SinkVerb::kMute) {
+    auto sinks = context_.rig.list_sinks();
+    std::erase(sinks, context_.id);
+    context_.multicast_message(sinks, RegisterUpdate{command.writes});
+  }
+  // Any command that follows the answer then has a higher version.
+  relay_.add_command(attempt, command, refusal, arrival.latest + (2 * clock_.get_error()));
 }
 
 SinkCommandReply OutputControl::receive_command(Incarnation sender, const SinkCommand& command) {
-  auto& reply = last_replies_[sender];
-  if (command.sequence > reply.sequence)
-    reply = {sender, command.sequence, execute_command(command)};
-  return reply;
+  auto& [sequence, refusal] = last_results_[sender];
+  if (command.sequence > sequence) {
+    sequence = command.sequence;
+    refusal = execute_command(command);
+  }
+  return {sender, sequence, refusal, context_.sink_round, get_member_id()};
 }
 
 RefusalReason OutputControl::execute_command(const SinkCommand& command) {
@@ -55,7 +84,14 @@ void OutputControl::receive_update(NodeId sender, const RegisterUpdate& update) 
 }
 
 void OutputControl::poll() {
-  if (context_.rig.has_sink_pairs()) exchange_.poll();
+  if (!context_.rig.has_sink_pairs()) return;
+  exchange_.poll();
+  if (clock_.is_running() || clock_.needs_era() ||
+      context_.check_deadline(postponement_deadline_)) {
+    for (const auto& command : std::exchange(postponed_commands_, {})) start_command(command);
+    postponement_deadline_ = kDistantFuture;
+  }
+  relay_.poll(get_member_id());
 }
 
 void OutputControl::merge_writes(std::span<const RegisterWrite> writes) {
@@ -99,7 +135,7 @@ void OutputControl::observe_clock_start() {
   // The registers can outlive a later era that no clock has kept. The commands since then have
   // versions of that era, and a new host must not undo them by repeating the write. It does end the
   // mere mute of such an era, which its predecessor may have started after the replacement.
-  const bool is_new_era = get_current_version().time == bound.era;
+  const bool is_new_era = clock_.to_show_time(context_.now) == bound.era;
   // Every sink makes the same write.
   const auto target = context_.rig.get_mute_register();
   const auto is_later_command = [&](const RegisterWrite& write) {
@@ -107,7 +143,7 @@ void OutputControl::observe_clock_start() {
   };
   if (is_new_era || std::ranges::none_of(store_.get_registers().list_writes(), is_later_command))
     merge_writes(std::array{RegisterWrite{target, version, value, target}});
-  for (const auto& [verb, player, arrival] : std::exchange(unversioned_commands_, {}))
+  for (const auto& [attempt, verb, player, arrival] : std::exchange(unversioned_commands_, {}))
     merge_writes(writer_.make_writes(verb, player, arrival, get_current_version()));
 }
 
@@ -119,7 +155,7 @@ bool OutputControl::is_sync_pending() {
 RegisterVersion OutputControl::get_current_version() const {
   if (!clock_.is_running()) return {};
   const auto& bound = clock_.get_bound();
-  return {bound.sink_generation, bound.era, clock_.to_show_time(context_.now)};
+  return {bound.sink_generation, bound.era, clock_.to_show_time(context_.now) + clock_.get_error()};
 }
 
 }  // namespace cuelock

@@ -11,8 +11,13 @@ constexpr Duration kMergeTimeout = 500ms;
 
 }  // namespace
 
-bool RegisterExchange::is_merged() const {
+const SinkMember* RegisterExchange::find_own_member() const {
   const auto* member = context_.sink_round.find_member(context_.id);
+  return member != nullptr && member->id == store_.get_member_marker().state.id ? member : nullptr;
+}
+
+bool RegisterExchange::is_merged() const {
+  const auto* member = find_own_member();
   return member != nullptr && merged_round_ >= member->joined_round;
 }
 
@@ -22,7 +27,7 @@ RegisterUpdate RegisterExchange::make_copy(bool is_query) const {
 }
 
 bool RegisterExchange::track_membership() {
-  const auto* member = context_.sink_round.find_member(context_.id);
+  const auto* member = find_own_member();
   if (member == nullptr) return false;
   if (std::exchange(joined_round_, member->joined_round) != member->joined_round) {
     senders_.clear();
@@ -59,6 +64,9 @@ void RegisterExchange::poll() {
     merged_round_ = joined_round_;
     is_merging = false;
   }
+  // Only a marker with a tick has the mute.
+  if (store_.get_marked_tick() && store_.get_merged_round() < merged_round_)
+    store_.set_merged_round(merged_round_);
   if (!context_.check_interval(next_query_time_,
                                is_merging ? kMergeQueryInterval : kRepairQueryInterval))
     return;
@@ -68,8 +76,7 @@ void RegisterExchange::poll() {
     return !is_merging && !(rig.is_sink(node) && (node == context_.sink_round.arbiter ||
                                                   rig.get_pair(node) == rig.get_pair(context_.id)));
   });
-  context_.multicast_message(nodes, make_copy(true),
-                             is_merging ? Delivery::kUrgent : Delivery::kDeferred);
+  context_.multicast_message(nodes, make_copy(true));
 }
 
 }  // namespace cuelock

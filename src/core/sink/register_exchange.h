@@ -19,6 +19,7 @@ class RegisterExchange {
   [[nodiscard]] bool is_merged() const;
 
  private:
+  [[nodiscard]] const SinkMember* find_own_member() const;
   [[nodiscard]] RegisterUpdate make_copy(bool is_query) const;
   /// Forgets the copies from before this sink joined. Returns whether it is a member.
   bool track_membership();
@@ -26,7 +27,7 @@ class RegisterExchange {
 
   NodeContext& context_;
   SinkStore& store_;
-  LogPosition merged_round_;
+  LogPosition merged_round_ = store_.get_merged_round();
   LogPosition joined_round_;
   /// The voters and sinks whose copies have arrived since `joined_round_`.
   std::set<NodeId> senders_;

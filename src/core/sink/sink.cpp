@@ -37,6 +37,7 @@ void Sink::receive_message(const Origin& origin, const Message& message) {
             log_.receive_update(origin.node, update);
           },
           [&](const SinkCommand& command) { handle_command(origin, command); },
+          [&](const SinkCommandReply& reply) { control_.receive_reply(origin.node, reply); },
           [&](const FetchRequest& request) {
             if (!can_supply_release()) lost_release_.observe_fetch(origin.node, request, release);
             // Voters take the entries up to `release` for committed.
@@ -80,15 +81,11 @@ void Sink::handle_command(const Origin& origin, const SinkCommand& command) {
   context_.send_message(origin.node, reply);
 }
 
-Reply Sink::submit_command(SinkVerb verb, NodeId player, Arrival arrival) {
-  const auto refusal = control_.submit_command(verb, player, arrival);
-  if (clock_.is_running()) {
-    send_status();
-  } else if (refusal == RefusalReason::kNone && log_.store.get_clock_bound() == ClockBound()) {
-    // With neither the time nor an earlier state, the write may lose to an older one in a restart.
-    return {ReplyStatus::kUnconfirmed};
-  }
-  return make_command_reply(refusal);
+std::vector<AttemptReply> Sink::take_replies() {
+  if (is_storing_command()) return {};
+  auto replies = control_.take_replies();
+  if (!replies.empty() && clock_.is_running()) send_status();
+  return replies;
 }
 
 bool Sink::is_storing_command() {

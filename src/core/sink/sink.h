@@ -18,9 +18,11 @@ class Sink final : public Node {
   void poll() override;
 
   /// Takes effect on the next tick.
-  [[nodiscard]] Reply submit_command(SinkVerb verb, NodeId player, Arrival arrival);
-  /// Replies to commands wait while this is true, so that a power loss does not undo them.
-  [[nodiscard]] bool is_storing_command();
+  void submit_command(AttemptId attempt, SinkVerb verb, NodeId player, Arrival arrival) {
+    control_.submit_command(attempt, verb, player, arrival);
+  }
+  /// Call it after each poll.
+  [[nodiscard]] std::vector<AttemptReply> take_replies();
   /// Starts storing released entries, as each tick does. Returns whether work remains.
   bool store_released();
   [[nodiscard]] ClusterStatus get_status() const;
@@ -35,6 +37,8 @@ class Sink final : public Node {
 
  private:
   void handle_command(const Origin& origin, const SinkCommand& command);
+  /// Replies to commands wait while this is true, so that a power loss does not undo them.
+  [[nodiscard]] bool is_storing_command();
   void handle_clock_reply(const Origin& origin, const ClockReply& reply);
   void run_ticks(bool was_running);
   void report_to_voters();

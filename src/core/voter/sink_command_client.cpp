@@ -11,7 +11,6 @@ constexpr Duration kMaxCoarseRoundTrip = 100ms;
 constexpr Duration kMaxCoarseAge = 300ms;
 /// A mute passes a command that has been sent this often.
 constexpr int kMaxBlockingSendCount = 3;
-constexpr std::size_t kMaxQueueLength = 2 * kMaxSurfaceCount;
 
 }  // namespace
 
@@ -48,7 +47,7 @@ void SinkCommandClient::submit_panic_mute(MuteState value, Arrival arrival,
 }
 
 void SinkCommandClient::enqueue_command(QueuedCommand queued) {
-  if (queue_.size() < kMaxQueueLength) {
+  if (queue_.size() < kMaxQueuedCommandCount) {
     queued.command.sequence = ++command_count_;
     queue_.push_back(std::move(queued));
   } else if (queued.attempt) {
@@ -93,23 +92,33 @@ void SinkCommandClient::write_unversioned_commands(RegisterVersion current_versi
   send_registers(context_.rig.list_sinks());
 }
 
-void SinkCommandClient::receive_reply(Incarnation sink, const SinkCommandReply& reply) {
+void SinkCommandClient::receive_reply(const Origin& origin, const SinkCommandReply& reply) {
   if (!queue_.empty() && reply.sender == context_.incarnation &&
       reply.sequence == queue_.front().command.sequence &&
-      get_host_generation(sink) >= sink_generation_ &&
+      get_host_generation(origin.incarnation) >= sink_generation_ &&
       context_.now >= queue_.front().earliest_reply_time) {
-    auto& queued = queue_.front();
-    if (queued.attempt && reply.refusal == RefusalReason::kNone &&
-        queued.command.verb != SinkVerb::kTakeOver) {
-      unsynced_commands_.push_back(queued);
-      queued.attempt.reset();
-    }
-    finish_command(make_command_reply(reply.refusal));
+    sink_replies_.add_reply(origin.node, reply);
+    finish_answered_command();
   }
 }
 
+void SinkCommandClient::finish_answered_command() {
+  if (queue_.empty()) return;
+  auto& queued = queue_.front();
+  const auto answer = sink_replies_.find_answer(queued.command);
+  if (!answer) return;
+  if (queued.attempt && answer->status == ReplyStatus::kAcknowledged &&
+      queued.command.verb != SinkVerb::kTakeOver) {
+    queued.answer = *answer;
+    unsynced_commands_.push_back(queued);
+    queued.attempt.reset();
+  }
+  finish_command(*answer);
+}
+
 void SinkCommandClient::observe_sink(Incarnation sink, const SinkStatus& status) {
-  sink_generation_ = std::max(sink_generation_, get_host_generation(sink));
+  if (!context_.rig.has_sink_pairs())
+    sink_generation_ = std::max(sink_generation_, get_host_generation(sink));
   if (status.register_digest == registers_.digest) return;
   send_registers(context_.rig.list_sinks());
   // The sink may not hear this voter.
@@ -151,13 +160,13 @@ void SinkCommandClient::acknowledge_synced_commands() {
     const auto stored = store_.get_durable().hard_state.registers.get_write(write.target);
     const bool is_synced = !stored.version.precedes(write.version);
     if (!is_synced && !context_.check_deadline(queued.deadline)) return false;
-    replies_.push_back({queued.attempt.value(),
-                        {is_synced ? ReplyStatus::kAcknowledged : ReplyStatus::kUnconfirmed}});
+    replies_.push_back({queued.attempt.value(), is_synced ? queued.answer : Reply()});
     return true;
   });
 }
 
 void SinkCommandClient::poll(const LateMutePolicy& decide_late_mute, LogIndex commit_index) {
+  finish_answered_command();
   acknowledge_synced_commands();
   if (queue_.empty() && unversioned_commands_.empty()) return;
   if (const auto version = find_version(context_.now)) {
@@ -191,7 +200,8 @@ void SinkCommandClient::send_queued_commands(const LateMutePolicy& decide_late_m
   if (first.panic_time)
     first.command.panic_frame = clock_.get_frame_at(*first.panic_time).value_or(ShowFrame());
   first.command.max_release_index = decision == kSend ? std::nullopt : std::optional(commit_index);
-  if (decision != kWait) context_.multicast_message(context_.rig.list_sinks(), first.command);
+  if (decision != kWait)
+    context_.multicast_message(list_affected_sinks(context_.rig, first.command), first.command);
   if (queue_.size() == 1) return;
   // The versions keep the order, so no command needs to wait for a mute that may never be sent.
   if (decision != kSend) {

@@ -7,11 +7,12 @@
 #include "clock/clock_follower.h"
 #include "consensus/retransmission_timer.h"
 #include "consensus/voter_store.h"
+#include "model/command_replies.h"
 #include "model/register_writer.h"
 
 namespace cuelock {
 
-/// Delivers an operator's commands to the sink, one at a time and in order, and keeps this voter's
+/// Delivers an operator's commands to the sinks, one at a time and in order, and keeps this voter's
 /// copy of the output registers. It needs no leader.
 class SinkCommandClient {
  public:
@@ -29,8 +30,8 @@ class SinkCommandClient {
   /// A mute that lapses after kRequestTimeout. With `panic_time`, it is subject to the
   /// LateMutePolicy unless it reaches the sink soon after `arrival`.
   void submit_panic_mute(MuteState value, Arrival arrival, std::optional<LocalTime> panic_time);
-  void receive_reply(Incarnation sink, const SinkCommandReply& reply);
-  /// Afterwards, replies from the hosts before `sink`'s are ignored.
+  void receive_reply(const Origin& origin, const SinkCommandReply& reply);
+  /// Afterwards, replies from the hosts before that of a single `sink` are ignored.
   void observe_sink(Incarnation sink, const SinkStatus& status);
   /// A reply that is too slow to set the clock can still date commands.
   void observe_clock_reply(const Origin& origin, const ClockReply& reply);
@@ -60,6 +61,8 @@ class SinkCommandClient {
     /// reply has a higher one.
     LocalTime earliest_reply_time = kDistantFuture;
     int send_count = 0;
+    /// What the sinks have answered.
+    Reply answer;
   };
 
   /// An operator's command that timed out before this voter had the show time.
@@ -86,6 +89,7 @@ class SinkCommandClient {
   void write_unversioned_commands(RegisterVersion current_version);
   void acknowledge_synced_commands();
   void send_queued_commands(const LateMutePolicy& decide_late_mute, LogIndex commit_index);
+  void finish_answered_command();
   void finish_command(Reply reply);
 
   NodeContext& context_;
@@ -97,6 +101,7 @@ class SinkCommandClient {
   std::deque<QueuedCommand> queue_;
   /// In effect on the sink. Each is acknowledged once this voter's disk has it too.
   std::vector<QueuedCommand> unsynced_commands_;
+  CommandReplies sink_replies_{context_};
   CoarseTime coarse_time_;
   /// In the order of their arrival.
   std::vector<UnversionedCommand> unversioned_commands_;

@@ -70,9 +70,7 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
           [&](const MediaReport& report) { handle_media_report(origin, report); },
           [&](const TimecodeReport& report) { timecode_.receive_report(origin.node, report); },
           [&](const OutputReport& report) { sinks_.receive_outputs(origin.node, report); },
-          [&](const SinkCommandReply& reply) {
-            command_client_.receive_reply(origin.incarnation, reply);
-          },
+          [&](const SinkCommandReply& reply) { command_client_.receive_reply(origin, reply); },
           [&](const RegisterUpdate& update) {
             command_client_.receive_update(origin.node, update);
           },

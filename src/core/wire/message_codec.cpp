@@ -79,7 +79,7 @@ CUELOCK_SCHEMA(SinkStatus, release, term, presenting, frame_log_failing, surface
                release_margin, register_digest, misses, cue_log_failing, round, member_id,
                presenting_since)
 CUELOCK_SCHEMA(SinkCommand, verb, player, writes, sequence, max_release_index, panic_frame)
-CUELOCK_SCHEMA(SinkCommandReply, sender, sequence, refusal)
+CUELOCK_SCHEMA(SinkCommandReply, sender, sequence, refusal, round, member_id)
 CUELOCK_SCHEMA(RegisterUpdate, writes, round, is_merged, is_query)
 // The entries come first, so that retransmissions share a prefix; see FragmentAssembler.
 CUELOCK_SCHEMA(FeedUpdate, slice, projection, target, release, continued, report_request, sent_at,

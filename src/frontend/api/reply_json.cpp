@@ -19,6 +19,7 @@ constexpr auto kStatusNames =
     std::to_array<std::string_view>({"unconfirmed", "acknowledged", "refused"});
 
 constexpr std::string_view kFailedPlayersKey = "players_without_media";
+constexpr std::string_view kUnconfirmedSinksKey = "unconfirmed_sinks";
 
 struct ReasonDescription {
   RefusalReason reason;
@@ -264,6 +265,13 @@ boost::json::object encode_sink_reply(SinkVerb verb, const Reply& reply, const R
   } else if (verb == SinkVerb::kMute || verb == SinkVerb::kRestore) {
     json["muted"] = verb == SinkVerb::kMute;
   }
+  if (!reply.unconfirmed_sinks.empty()) {
+    json[kUnconfirmedSinksKey] = encode_players(reply.unconfirmed_sinks, rig);
+    json["message"] = fmt::format(
+        "The command is in effect, but {} did not confirm it. Check that sink, then repeat the "
+        "command.",
+        format_players(reply.unconfirmed_sinks, rig));
+  }
   return json;
 }
 
@@ -307,6 +315,13 @@ Result<Reply> decode_reply(const boost::json::value& json, const NameIndex& name
   if (reader.has_field(kFailedPlayersKey)) {
     for (const auto& name : reader.read_array(kFailedPlayersKey)) {
       reply.failed_players.push_back(decode_player(reader, kFailedPlayersKey, name, names));
+    }
+  }
+  if (reader.has_field(kUnconfirmedSinksKey)) {
+    for (const auto& name : reader.read_array(kUnconfirmedSinksKey)) {
+      const auto sink = name.is_string() ? names.find_node(name.get_string()) : std::nullopt;
+      if (!sink) reader.reject_value(kUnconfirmedSinksKey, name, "a sink of the cluster");
+      reply.unconfirmed_sinks.push_back(sink.value_or(NodeId()));
     }
   }
   if (status == ReplyStatus::kRefused) {

@@ -65,12 +65,10 @@ void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& lo
   const HttpServer http(hub, make_http_options(config, node));
   const ControlThread control_thread(hub);
 
-  std::vector<AttemptReply> replies;
   loop.run_steps(sink, [&] {
     const auto input = hub.take_input();
-    for (const auto& [id, verb, player, arrival] : input.sink_commands) {
-      replies.push_back({id, sink.submit_command(verb, player, arrival)});
-    }
+    for (const auto& [id, verb, player, arrival] : input.sink_commands)
+      sink.submit_command(id, verb, player, arrival);
     sink.poll();
     if (disk.has_read_timed_out()) {
       if (sink.is_presenting() && sink.can_supply_release()) {
@@ -82,7 +80,7 @@ void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& lo
     }
     if (sink.needs_restart() || needs_stored_log) loop.end_incarnation();
     log_misses(sink.take_new_misses(), config.rig);
-    if (!sink.is_storing_command()) hub.deliver_replies(std::exchange(replies, {}));
+    hub.deliver_replies(sink.take_replies());
     if (input.status_requested) hub.deliver_status(loop.add_datagram_counts(sink.get_status()));
   });
   if (disk.has_read_timed_out()) return;

@@ -31,7 +31,8 @@ Result<ExitStatus> run_sink_command(SinkVerb verb, const SinkCommandArguments& a
   if (arguments.json) {
     print_json(result);
   } else {
-    fmt::print("{}{}{}\n", get_status_name(reply->status), is_acknowledged(reply) ? "" : ". ",
+    fmt::print("{}{}{}\n", get_status_name(reply->status),
+               result.as_object().contains("message") ? ". " : "",
                ObjectReader(result).read_string("message"));
   }
   return to_exit_status(is_acknowledged(reply));
