@@ -2,7 +2,8 @@
 // bench/emulate-network configures the device; docs/results/slow-network.md has the model.
 //
 // Each IPv4 address is a host with one queue, which spends `packet_cost` on every packet that it
-// sends or receives. Between two queues a packet takes `delay` plus an exponential jitter.
+// sends or receives; the two addresses of `cuelock init --networks 2` share one. Between two queues
+// a packet takes `delay` plus an exponential jitter.
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -41,6 +42,8 @@ constexpr Duration kMaxQueueDelay = 100ms;
 constexpr int kEmulatorPriority = 50;
 /// The addresses of 127.0.0.0/8.
 constexpr std::size_t kHostCount = std::size_t{1} << 24U;
+/// The only bit in which the two addresses of a host differ.
+constexpr std::uint32_t kNetworkBit = 1U << 16U;
 constexpr Duration kLatenessResolution = 10us;
 constexpr std::size_t kLatenessBucketCount = 1s / kLatenessResolution;
 
@@ -106,7 +109,7 @@ class NetworkEmulator {
  private:
   /// Returns when the host has handled a packet that reaches it at `time`, unless it drops it.
   std::optional<Clock::time_point> enqueue_packet(in_addr_t address, Clock::time_point time) {
-    auto& idle_time = idle_times_[ntohl(address) % kHostCount];
+    auto& idle_time = idle_times_[(ntohl(address) & ~kNetworkBit) % kHostCount];
     for (auto previous = idle_time.load(); previous < time + kMaxQueueDelay;) {
       const auto next = std::max(previous, time) + convert_microseconds(model_.packet_us);
       if (idle_time.compare_exchange_weak(previous, next)) return next;

@@ -138,6 +138,10 @@ std::string format_message(const ReadmissionReport& report) {
                      report.is_admitted);
 }
 
+std::string format_message(const NetworkReport& report) {
+  return fmt::format("NetworkReport network={}", report.network);
+}
+
 std::string format_message(const TimecodeReport& report) {
   const auto& [source, rank, timecode, rolling] = report.reading;
   return fmt::format("TimecodeReport {} rank={} {} rolling={}", source, rank,

@@ -3,6 +3,7 @@
 interface NodeAddress {
   name: string;
   http_url: string;
+  http_urls?: string[];
 }
 
 interface Rig {

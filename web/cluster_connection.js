@@ -25,8 +25,8 @@ function rankLink(link) {
 }
 
 /**
- * Keeps a link to every voter and the sink, and subscribes on the best one. The others are already
- * authenticated, so a failover costs one message.
+ * Keeps a link to every voter and the sink on each network, and subscribes on the best one. The
+ * others are already authenticated, so a failover costs one message.
  */
 export class ClusterConnection {
   /** @type {Welcome | null} */
@@ -90,7 +90,9 @@ export class ClusterConnection {
       handleWelcome: (welcome) => {
         this.welcome = welcome;
         const { voters, sink, spares = [] } = welcome.rig;
-        for (const node of [...voters, sink, ...spares]) this.#addLink(node.http_url);
+        for (const node of [...voters, sink, ...spares]) {
+          for (const nodeUrl of node.http_urls ?? [node.http_url]) this.#addLink(nodeUrl);
+        }
       },
       handleStatusEvent: (sender, status) => {
         if (sender !== this.#activeLink) return;

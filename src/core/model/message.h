@@ -454,12 +454,23 @@ struct ClockReply {
   ClockSource source;
 };
 
+// Networks: any node to the voters and the sinks. The daemon sends and consumes this one.
+
+/// What one node does not receive on one of two networks.
+struct NetworkReport {
+  std::size_t network = 0;
+  /// Their datagrams arrive only on the other network.
+  std::vector<NodeId> silent_peers;
+  /// The datagrams of another peer do arrive.
+  bool hears_other_peers = false;
+};
+
 using Message =
     std::variant<VoteRequest, VoteReply, AppendRequest, AppendReply, Handover, ForwardedRequests,
                  ReleaseRequest, ReleaseReport, SinkStatus, FeedUpdate, FetchRequest, PlayerReport,
                  FenceUpdate, RecordRequest, ClockProbe, ClockReply, Snapshot, MediaReport,
                  TimecodeReport, OutputReport, SinkCommand, SinkCommandReply, RegisterUpdate,
                  RetryQuery, RetryReport, LevelCopy, LevelCopyReply, ReadmissionQuery,
-                 ReadmissionReport, MemberUpdate, SinkProbe, SinkObservation>;
+                 ReadmissionReport, MemberUpdate, SinkProbe, SinkObservation, NetworkReport>;
 
 }  // namespace cuelock

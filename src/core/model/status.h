@@ -101,6 +101,13 @@ struct DatagramCount {
   std::int64_t sent_count = 0;
 };
 
+struct NetworkStatus {
+  /// The datagrams that this node has received on the network, including second copies.
+  std::int64_t received_count = 0;
+  /// The nodes that cannot send on it, or cannot receive, in ascending order.
+  std::vector<NodeId> down_nodes;
+};
+
 /// What one voter or sink knows about the cluster.
 struct ClusterStatus {
   /// A cue for all surfaces would be accepted.
@@ -150,6 +157,8 @@ struct ClusterStatus {
   /// Both are empty for a single sink. The other fields describe what the displays show.
   std::vector<SinkHealth> sinks;
   std::optional<NodeId> arbiter;
+  /// Set by the daemon: one element, or two if any host has a second address.
+  std::vector<NetworkStatus> networks;
 
   /// Sets `ready` and `redundant` from the other fields and whether the leader accepts cues.
   void derive_readiness(const Rig& rig, bool accepting);

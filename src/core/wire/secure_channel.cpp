@@ -112,13 +112,15 @@ SecureChannel::OpenedDatagram SecureChannel::open_datagram(std::string_view data
   Header header{};
   if (datagram.size() < sizeof header + kTagBytes) return {};
   const auto content = datagram.substr(0, datagram.size() - kTagBytes);
-  const auto* tag = as_bytes(datagram.substr(content.size()));
-  if (crypto_verify_16(compute_tag(key_, content).data(), tag) != 0) return {};
   std::memcpy(&header, content.data(), sizeof header);
   if (header.receiver != id_.value || !peers_.contains(NodeId(header.sender))) return {};
 
   OpenedDatagram opened{Disposition::kConsumed, NodeId(header.sender),
                         Incarnation(header.sender_incarnation)};
+  // Dropping a datagram changes no state, so it needs no authentication.
+  if (is_duplicate(header)) return {Disposition::kDuplicate, opened.sender, opened.incarnation};
+  const auto* tag = as_bytes(datagram.substr(content.size()));
+  if (crypto_verify_16(compute_tag(key_, content).data(), tag) != 0) return {};
   if (header.receiver_incarnation != incarnation_.value) {
     if (header.fragment_count > 0) opened.disposition = Disposition::kNeedsHandshake;
     return opened;
@@ -126,7 +128,7 @@ SecureChannel::OpenedDatagram SecureChannel::open_datagram(std::string_view data
   auto& peer = peers_.at(NodeId(header.sender));
   if (get_host_generation(opened.incarnation) < peer.host_generation) return opened;
   const auto [window, is_new] = peer.windows.try_emplace(opened.incarnation);
-  if (!window->second.accept_counter(header.counter)) return opened;
+  window->second.add_counter(header.counter);
 
   if (header.fragment_count == 0) {
     if (peer.incarnation != opened.incarnation) opened.disposition = Disposition::kPeerRestarted;
@@ -142,6 +144,13 @@ SecureChannel::OpenedDatagram SecureChannel::open_datagram(std::string_view data
   return opened;
 }
 
+bool SecureChannel::is_duplicate(const Header& header) const {
+  const auto& windows = peers_.at(NodeId(header.sender)).windows;
+  const auto window = windows.find(Incarnation(header.sender_incarnation));
+  return header.receiver_incarnation == incarnation_.value && window != windows.end() &&
+         window->second.has_counter(header.counter);
+}
+
 std::optional<std::string_view> SecureChannel::reassemble_message(const Header& header,
                                                                   std::string_view body) {
   if (header.fragment_count == 1) return body;
@@ -153,15 +162,17 @@ std::optional<std::string_view> SecureChannel::reassemble_message(const Header& 
   return reassembled_;
 }
 
-bool SecureChannel::ReplayWindow::accept_counter(std::uint64_t counter) {
+bool SecureChannel::ReplayWindow::has_counter(std::uint64_t counter) const {
+  const auto age = highest_counter - counter;
+  return counter <= highest_counter && (age >= accepted.size() || accepted[age]);
+}
+
+void SecureChannel::ReplayWindow::add_counter(std::uint64_t counter) {
   if (counter > highest_counter) {
     accepted <<= counter - highest_counter;
     highest_counter = counter;
   }
-  const auto age = highest_counter - counter;
-  if (age >= accepted.size() || accepted[age]) return false;
-  accepted.set(age);
-  return true;
+  accepted.set(highest_counter - counter);
 }
 
 }  // namespace cuelock

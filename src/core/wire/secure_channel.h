@@ -29,7 +29,9 @@ class SecureChannel {
     kUnauthenticated,  ///< Forged, damaged, or from another cluster, rig or protocol version.
     kNeedsHandshake,   ///< Addressed to another incarnation: answer with `seal_handshake`.
     kPeerRestarted,    ///< The peer has a new incarnation and dropped what was sent to it.
-    kConsumed,         ///< A replay, a fragment of an incomplete message, or from a replaced host.
+    kConsumed,         ///< A fragment of an incomplete message, or from a replaced host.
+    /// The other network's copy, or a replay. Its tag is not verified, so its sender is a claim.
+    kDuplicate,
   };
 
   struct OpenedDatagram {
@@ -60,7 +62,9 @@ class SecureChannel {
     /// Bit i is set if counter `highest_counter - i` was accepted.
     std::bitset<1024> accepted;
 
-    bool accept_counter(std::uint64_t counter);
+    /// True also for a counter that is older than the window.
+    [[nodiscard]] bool has_counter(std::uint64_t counter) const;
+    void add_counter(std::uint64_t counter);
   };
 
   struct Peer {
@@ -74,6 +78,7 @@ class SecureChannel {
   };
 
   void seal_datagram(Header header, std::string_view body, bool padded, std::string& output);
+  [[nodiscard]] bool is_duplicate(const Header& header) const;
   std::optional<std::string_view> reassemble_message(const Header& header, std::string_view body);
 
   Key key_;

@@ -55,6 +55,7 @@ struct AdapterContext::DatagramPort {
               [&context, this] { context.receive_datagrams(*this); }) {}
 
   Socket socket;
+  std::size_t address_index = 0;
   std::vector<DatagramHandler> handlers;
   ReadWatch watch;
 };
@@ -89,35 +90,39 @@ struct AdapterContext::MidiPort {
 };
 
 AdapterContext::AdapterContext(ControlHub& hub, const ControlConfig& config,
-                               const std::string& host_name)
-    : hub_(hub),
-      config_(config),
-      address_(resolve_host(host_name)),
-      receive_buffer_(kMaxDatagramBytes) {
+                               const std::vector<std::string>& host_names)
+    : hub_(hub), config_(config), receive_buffer_(kMaxDatagramBytes) {
+  std::ranges::transform(host_names, std::back_inserter(addresses_), resolve_host);
   hub.set_show_handler([this](LocalTime load_time) { ignored_gos_.observe_show(load_time); });
 }
 
 AdapterContext::~AdapterContext() = default;
 
-const Socket& AdapterContext::listen_for_datagrams(const InputEndpoint& endpoint,
-                                                   const DatagramHandler& handler) {
+std::vector<const Socket*> AdapterContext::listen_for_datagrams(const InputEndpoint& endpoint,
+                                                                const DatagramHandler& handler) {
+  std::vector<const Socket*> sockets;
   const auto add_handler = [&](Ipv4Address host, int interface_index = 0) -> Socket& {
     const SocketAddress address{host, endpoint.port};
     auto& port = datagram_ports_[{address, interface_index}];
     if (!port) port = std::make_unique<DatagramPort>(*this, address, interface_index);
     port->handlers.push_back(handler);
+    port->address_index = sockets.size();
     return port->socket;
   };
   // A socket that is bound to the host's address receives no broadcast.
-  if (endpoint.broadcast_address.value_or(address_) != address_)
-    add_handler(*endpoint.broadcast_address);
-  // Linux gives a unicast datagram to one socket: the most specific one and, among equals, the
-  // newest. Naming the interface outranks another program that binds the same address.
-  if (const int index = find_interface_index(address_.value); index != 0)
-    add_handler(address_, index);
-  Socket& socket = add_handler(address_);
-  if (!is_broadcast_port(config_, endpoint.port)) socket.reserve_port();
-  return socket;
+  if (const auto broadcast = endpoint.broadcast_address;
+      broadcast && std::ranges::count(addresses_, *broadcast) == 0)
+    add_handler(*broadcast);
+  for (const Ipv4Address address : addresses_) {
+    // Linux gives a unicast datagram to one socket: the most specific one and, among equals, the
+    // newest. Naming the interface outranks another program that binds the same address.
+    if (const int index = find_interface_index(address.value); index != 0)
+      add_handler(address, index);
+    Socket& socket = add_handler(address);
+    if (!is_broadcast_port(config_, endpoint.port)) socket.reserve_port();
+    sockets.push_back(&socket);
+  }
+  return sockets;
 }
 
 void AdapterContext::listen_for_midi(const std::filesystem::path& path, MidiHandler handler) {
@@ -129,8 +134,9 @@ void AdapterContext::listen_for_midi(const std::filesystem::path& path, MidiHand
 void AdapterContext::receive_datagrams(DatagramPort& port) {
   const auto start_time = read_monotonic_clock();
   for (int count = 1;; ++count) {
-    const auto datagram = port.socket.receive_bytes(receive_buffer_);
+    auto datagram = port.socket.receive_bytes(receive_buffer_);
     if (!datagram || datagram->bytes.empty()) return;
+    datagram->address_index = port.address_index;
     if (const auto console = admit_sender(datagram->sender.host)) {
       for (const auto& handler : port.handlers) handler(*datagram, *console);
     }

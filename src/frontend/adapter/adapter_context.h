@@ -28,17 +28,19 @@ class AdapterContext {
     Arrival arrival;
   };
 
-  /// `config` must outlive the context. Throws std::runtime_error if `host_name` does not resolve.
-  AdapterContext(ControlHub& hub, const ControlConfig& config, const std::string& host_name);
+  /// `config` must outlive the context. Throws std::runtime_error if a host does not resolve.
+  AdapterContext(ControlHub& hub, const ControlConfig& config,
+                 const std::vector<std::string>& host_names);
   ~AdapterContext();
 
   [[nodiscard]] ControlHub& get_hub() const { return hub_; }
   [[nodiscard]] const ControlConfig& get_config() const { return config_; }
-  [[nodiscard]] Ipv4Address get_address() const { return address_; }
+  [[nodiscard]] const std::vector<Ipv4Address>& get_addresses() const { return addresses_; }
   [[nodiscard]] IgnoredGos& get_ignored_gos() { return ignored_gos_; }
 
-  /// Returns the socket on this voter's own address. Throws std::system_error if it cannot bind.
-  const Socket& listen_for_datagrams(const InputEndpoint& endpoint, const DatagramHandler& handler);
+  /// Returns the sockets on this voter's addresses. Throws std::system_error if it cannot bind.
+  std::vector<const Socket*> listen_for_datagrams(const InputEndpoint& endpoint,
+                                                  const DatagramHandler& handler);
   void listen_for_midi(const std::filesystem::path& path, MidiHandler handler);
   /// The console at `address`. If that is not allowed, it logs a warning and returns nothing.
   [[nodiscard]] std::optional<std::string> admit_sender(Ipv4Address address);
@@ -63,7 +65,7 @@ class AdapterContext {
 
   ControlHub& hub_;
   const ControlConfig& config_;
-  Ipv4Address address_;
+  std::vector<Ipv4Address> addresses_;
   std::atomic<Duration> clock_offset_{Duration::min()};
   std::vector<char> receive_buffer_;
   IgnoredGos ignored_gos_;

@@ -30,8 +30,6 @@ Socket::Socket(int type, SocketAddress address, int interface_index)
   // Other programs on this machine may listen to Art-Net too. Connections inherit these options.
   set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   if (is_stream) set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  // The interface of a broadcast address may be unplugged now, which must not stop the voter.
-  if (!is_stream) set_socket_option(socket, IPPROTO_IP, IP_FREEBIND, 1);
   if (!is_stream) enlarge_receive_buffer(socket);
   if (!is_stream) enlarge_send_buffer(socket, UdpSocket::kSendBufferBytes);
   if (interface_index != 0)

@@ -22,6 +22,8 @@ struct ReceivedBytes {
   /// When the kernel received them.
   LocalTime arrival;
   SocketAddress sender;  ///< UDP
+  /// The index in AdapterContext::get_addresses at which a unicast datagram has arrived.
+  std::size_t address_index = 0;
 };
 
 /// A non-blocking UDP socket, TCP listener or TCP connection.

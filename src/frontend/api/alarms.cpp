@@ -123,6 +123,18 @@ void add_media_alarms(const ClusterStatus& status, const Rig& rig, std::vector<A
             "intact copy: stage the version again.");
 }
 
+void add_network_alarms(const ClusterStatus& status, const Rig& rig, std::vector<Alarm>& alarms) {
+  for (std::size_t index = 0; index < status.networks.size(); ++index) {
+    const auto& nodes = status.networks[index].down_nodes;
+    if (nodes.empty()) continue;
+    alarms.push_back(
+        {"network_down",
+         fmt::format("Network {} is down, in one or both directions, for {}; the other network "
+                     "carries the show. Check the cables and the switch of network {}.",
+                     index + 1, format_players(nodes, rig), index + 1)});
+  }
+}
+
 std::string describe_misses(const std::vector<CueMiss>& cues, const Rig& rig) {
   std::vector<std::string> descriptions;
   descriptions.reserve(cues.size());
@@ -277,6 +289,7 @@ std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node, const R
                                   "cannot run. Check the sink's process and network link.",
                                   rig.get_node_name(node))});
   }
+  add_network_alarms(status, rig, alarms);
   if (status.feed_stalled) {
     alarms.push_back({"sink_feed_stalled",
                       "The sink hears the leader but receives no log entries, so new cues cannot "

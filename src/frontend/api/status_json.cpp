@@ -148,6 +148,11 @@ boost::json::object encode_status(const ClusterStatus& status, NodeId node, cons
   for (const auto voter : rig.list_nodes(Role::kVoter)) {
     if (status.healthy_voters[voter.value]) healthy_voters.push_back(encode_node(voter, rig));
   }
+  if (status.networks.size() > 1) {
+    auto& networks = json["networks"].emplace_array();
+    for (const auto& network : status.networks)
+      networks.push_back(boost::json::object{{"down", encode_players(network.down_nodes, rig)}});
+  }
   auto& alarms = json["alarms"].emplace_array();
   for (const auto& alarm : list_alarms(status, node, rig, asset_alarm)) {
     alarms.push_back({{"code", alarm.code}, {"message", alarm.message}});

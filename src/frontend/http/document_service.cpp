@@ -35,8 +35,11 @@ boost::json::object encode_rig(const Rig& rig, NodeId node, const std::vector<No
       {"spares", boost::json::array()}};
   // Boost.JSON prints the double 60 as 6E1.
   if (denominator == 1) json["frames_per_second"] = numerator;
-  for (const auto& [name, role, url] : urls) {
-    boost::json::object entry{{"name", name}, {"http_url", url}};
+  for (const auto& [name, role, node_urls] : urls) {
+    boost::json::object entry{
+        {"name", name},
+        {"http_url", node_urls.front()},
+        {"http_urls", boost::json::array(node_urls.begin(), node_urls.end())}};
     if (role == Role::kSink) {
       json["sink"] = std::move(entry);
     } else {

@@ -49,7 +49,9 @@ HttpResponse explain_missing_route(std::string_view path) {
 
 HttpRouter::HttpRouter(Role role, const HttpServerOptions& options)
     : role_(role), operator_token_(options.operator_token), viewer_token_(options.viewer_token) {
-  for (const auto& node : options.node_urls) origins_.push_back(make_origin(node.url));
+  for (const auto& node : options.node_urls) {
+    for (const auto& url : node.urls) origins_.push_back(make_origin(url));
+  }
   web_headers_ = format_web_headers(origins_);
 }
 

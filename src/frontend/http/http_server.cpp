@@ -7,6 +7,7 @@
 #include "http/event_broadcaster.h"
 #include "system/clock.h"
 #include "system/descriptor_limit.h"
+#include "system/socket.h"
 #include "system/system_call.h"
 #include "system/tcp_endpoint.h"
 
@@ -14,6 +15,11 @@ namespace cuelock {
 
 using boost::asio::ip::tcp;
 using boost::system::error_code;
+
+struct HttpListener {
+  tcp::acceptor acceptor;
+  boost::asio::steady_timer retry_timer{acceptor.get_executor()};
+};
 
 namespace {
 
@@ -29,9 +35,10 @@ std::size_t raise_connection_limit() {
   return (descriptor_count - kReservedDescriptorCount) / kAccessLevelCount;
 }
 
-tcp::acceptor open_acceptor(boost::asio::io_context& io_context, const HttpServerOptions& options) {
-  const auto endpoint = resolve_endpoint(options.host, options.port);
-  if (!endpoint) throw std::runtime_error(endpoint.error().message);
+tcp::acceptor open_acceptor(boost::asio::io_context& io_context, const std::string& host,
+                            std::uint16_t port) {
+  const auto address = resolve_address(host, port);
+  if (!address) throw std::runtime_error(address.error().message);
   try {
     tcp::acceptor acceptor(io_context, tcp::v4());
     acceptor.set_option(tcp::acceptor::reuse_address(true));
@@ -39,21 +46,30 @@ tcp::acceptor open_acceptor(boost::asio::io_context& io_context, const HttpServe
     acceptor.set_option(tcp::no_delay(true));
     enable_receive_timestamps(acceptor.native_handle());
     acceptor.non_blocking(true);
-    acceptor.bind(*endpoint);
+    bind_socket(acceptor.native_handle(), *address);
     acceptor.listen();
     return acceptor;
   } catch (const boost::system::system_error& error) {
     throw std::system_error(error.code().value(), std::generic_category(),
-                            fmt::format("cannot listen on {}:{}", options.host, options.port));
+                            fmt::format("cannot listen on {}:{}", host, port));
   }
+}
+
+std::vector<HttpListener> open_listeners(boost::asio::io_context& io_context,
+                                         const HttpServerOptions& options) {
+  std::vector<HttpListener> listeners;
+  for (const std::string& host : {options.host, options.second_host}) {
+    if (!host.empty()) listeners.push_back({open_acceptor(io_context, host, options.port)});
+  }
+  return listeners;
 }
 
 }  // namespace
 
 struct HttpServer::State {
   State(ControlHub& hub, const HttpServerOptions& options)
-      : acceptor(open_acceptor(hub.get_io_context(), options)),
-        port(acceptor.local_endpoint().port()),
+      : listeners(open_listeners(hub.get_io_context(), options)),
+        port(listeners.front().acceptor.local_endpoint().port()),
         documents(hub, options),
         dispatcher(hub, documents),
         broadcaster(hub),
@@ -68,28 +84,29 @@ struct HttpServer::State {
                                std::min(options.max_connection_count, raise_connection_limit()),
                            .receive_timeout = options.receive_timeout} {}
 
-  void accept_connections() {
+  void accept_connections(HttpListener& listener) {
     error_code error;
     for (std::size_t count = 0; count < kMaxAcceptsPerEvent; ++count) {
       tcp::endpoint peer;
-      auto socket = acceptor.accept(peer, error);
+      auto socket = listener.acceptor.accept(peer, error);
       if (error) break;
       std::make_shared<ClientConnection>(std::move(socket), peer.address().to_string(),
                                          connection_context)
           ->start_serving();
     }
-    if (!error || error == boost::asio::error::would_block) return wait_for_connections();
-    accept_retry_timer.expires_after(kAcceptRetryInterval);
-    accept_retry_timer.async_wait([this](error_code) { accept_connections(); });
+    if (!error || error == boost::asio::error::would_block) return wait_for_connections(listener);
+    listener.retry_timer.expires_after(kAcceptRetryInterval);
+    listener.retry_timer.async_wait(
+        [this, &listener](error_code) { accept_connections(listener); });
   }
 
-  void wait_for_connections() {
-    acceptor.async_wait(tcp::acceptor::wait_read, [this](error_code) { accept_connections(); });
+  void wait_for_connections(HttpListener& listener) {
+    listener.acceptor.async_wait(tcp::acceptor::wait_read,
+                                 [this, &listener](error_code) { accept_connections(listener); });
   }
 
-  tcp::acceptor acceptor;
+  std::vector<HttpListener> listeners;
   std::uint16_t port;
-  boost::asio::steady_timer accept_retry_timer{acceptor.get_executor()};
   DocumentService documents;
   RequestDispatcher dispatcher;
   EventBroadcaster broadcaster;
@@ -99,7 +116,7 @@ struct HttpServer::State {
 
 HttpServer::HttpServer(ControlHub& hub, const HttpServerOptions& options)
     : state_(std::make_unique<State>(hub, options)) {
-  state_->wait_for_connections();
+  for (HttpListener& listener : state_->listeners) state_->wait_for_connections(listener);
 }
 
 HttpServer::~HttpServer() = default;

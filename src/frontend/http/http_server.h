@@ -14,12 +14,14 @@ namespace cuelock {
 struct NodeUrl {
   std::string name;
   Role role = Role::kVoter;
-  std::string url;
+  std::vector<std::string> urls;  ///< One per network.
 };
 
 struct HttpServerOptions {
   /// An IPv4 address or a name.
   std::string host;
+  /// The same on the second network, or empty.
+  std::string second_host;
   /// 0 selects a free port.
   std::uint16_t port = 0;
   std::string operator_token;

@@ -102,6 +102,21 @@ void write_datagrams(const std::vector<DatagramCount>& counts, MetricWriter& wri
   for (const auto& count : counts) writer.add_sample("type", count.message_type, count.sent_count);
 }
 
+void write_networks(const std::vector<NetworkStatus>& networks, const Rig& rig,
+                    MetricWriter& writer) {
+  writer.begin_metric("network_datagrams_received_total", "counter",
+                      "Datagrams from other nodes, including second copies.");
+  for (std::size_t index = 0; index < networks.size(); ++index)
+    writer.add_sample("network", std::to_string(index + 1), networks[index].received_count);
+  writer.begin_metric("network_down", "gauge", "1 for each node that has lost a network.");
+  for (std::size_t index = 0; index < networks.size(); ++index) {
+    for (const NodeId node : networks[index].down_nodes) {
+      writer.add_sample(
+          fmt::format(R"({{network="{}",node="{}"}})", index + 1, rig.get_node_name(node)), 1);
+    }
+  }
+}
+
 void write_replies(const ReplyCounters& counters, MetricWriter& writer) {
   writer.begin_metric("replies_total", "counter", "Answers to the requests sent to this voter.");
   for (std::size_t index = 0; index < counters.status_counts.size(); ++index) {
@@ -132,6 +147,7 @@ std::string format_metrics(const ClusterStatus& status, const ReplyCounters& cou
   write_cluster(status, node, list_alarms(status, node, rig, asset_alarm), writer);
   if (status.presenting) write_surfaces(status, rig, writer);
   write_datagrams(status.datagram_counts, writer);
+  if (status.networks.size() > 1) write_networks(status.networks, rig, writer);
   if (!rig.is_sink(node)) write_replies(counters, writer);
   return std::move(writer.text);
 }

@@ -27,11 +27,12 @@ bool names_asset(const OscMessage& message) {
 
 OscServer::OscServer(AdapterContext& context, std::uint16_t port)
     : context_(context),
-      udp_socket_(context.listen_for_datagrams({.port = port},
-                                               [this](const auto& datagram, const auto& console) {
-                                                 handle_packet({console, datagram.sender},
-                                                               datagram.bytes, {datagram.arrival});
-                                               })),
+      udp_sockets_(context.listen_for_datagrams({.port = port},
+                                                [this](const auto& datagram, const auto& console) {
+                                                  handle_packet({console, datagram.sender, 0,
+                                                                 datagram.address_index},
+                                                                datagram.bytes, {datagram.arrival});
+                                                })),
       tcp_listener_(context, port, std::bind_front(&OscServer::handle_packet, this)) {}
 
 void OscServer::handle_packet(const OscPeer& peer, std::string_view packet, Arrival arrival) {
@@ -213,7 +214,8 @@ void OscServer::send_message(const OscPeer& peer, const OscMessage& message) {
   if (peer.connection_id != 0) return tcp_listener_.send_packet(peer.connection_id, packet);
   const auto* session = find_session(peer);
   const auto port = session != nullptr ? session->reply_port : context_.get_config().osc_reply_port;
-  udp_socket_.send_bytes(packet, {peer.address.host, port != 0 ? port : peer.address.port});
+  udp_sockets_.at(peer.address_index)
+      ->send_bytes(packet, {peer.address.host, port != 0 ? port : peer.address.port});
 }
 
 }  // namespace cuelock

@@ -52,7 +52,7 @@ class OscServer {
   void send_message(const OscPeer& peer, const OscMessage& message);
 
   AdapterContext& context_;
-  const Socket& udp_socket_;
+  std::vector<const Socket*> udp_sockets_;
   OscTcpListener tcp_listener_;
   std::vector<Session> sessions_;
   std::size_t held_packet_count_ = 0;

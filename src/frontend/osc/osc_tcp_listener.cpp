@@ -29,11 +29,21 @@ struct OscTcpListener::Connection {
   ReadWatch watch;
 };
 
+struct OscTcpListener::Listener {
+  Listener(OscTcpListener& owner, SocketAddress address)
+      : socket(SOCK_STREAM, address),
+        watch(owner.context_.get_hub(), socket.get_descriptor(),
+              [&owner, this] { owner.accept_connection(socket); }) {}
+
+  Socket socket;
+  ReadWatch watch;
+};
+
 OscTcpListener::OscTcpListener(AdapterContext& context, std::uint16_t port, PacketHandler on_packet)
-    : context_(context),
-      on_packet_(std::move(on_packet)),
-      listener_(SOCK_STREAM, {context.get_address(), port}),
-      watch_(context.get_hub(), listener_.get_descriptor(), [this] { accept_connection(); }) {}
+    : context_(context), on_packet_(std::move(on_packet)) {
+  for (const Ipv4Address address : context.get_addresses())
+    listeners_.push_back(std::make_unique<Listener>(*this, SocketAddress{address, port}));
+}
 
 OscTcpListener::~OscTcpListener() = default;
 
@@ -45,8 +55,8 @@ void OscTcpListener::send_packet(std::uint64_t connection_id, std::string_view p
   connection.flush_output();
 }
 
-void OscTcpListener::accept_connection() {
-  auto accepted = listener_.accept_connection();
+void OscTcpListener::accept_connection(Socket& listener) {
+  auto accepted = listener.accept_connection();
   if (!accepted) return;
   auto& [socket, address] = *accepted;
   const auto console = context_.admit_sender(address.host);

@@ -13,6 +13,8 @@ struct OscPeer {
   SocketAddress address;
   /// 0 for UDP. An id is never reused.
   std::uint64_t connection_id = 0;
+  /// For UDP: ReceivedBytes::address_index.
+  std::size_t address_index = 0;
 };
 
 /// The TCP connections of the OSC server.
@@ -33,15 +35,15 @@ class OscTcpListener {
 
  private:
   struct Connection;
+  struct Listener;
 
-  void accept_connection();
+  void accept_connection(Socket& listener);
   void evict_connection();
   void receive_packets(Connection& connection);
 
   AdapterContext& context_;
   PacketHandler on_packet_;
-  Socket listener_;
-  ReadWatch watch_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
   std::uint64_t last_connection_id_ = 0;
   std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;
 };

@@ -12,8 +12,19 @@
 
 namespace cuelock {
 
-std::string NodeConfig::get_http_url() const {
-  return fmt::format("{}://{}:{}", uses_tls ? "https" : "http", host, http_port);
+std::string NodeConfig::get_http_url(std::size_t network) const {
+  return fmt::format("{}://{}:{}", uses_tls ? "https" : "http", list_hosts().at(network),
+                     http_port);
+}
+
+std::vector<std::string> NodeConfig::list_hosts() const {
+  return second_host.empty() ? std::vector{host} : std::vector{host, second_host};
+}
+
+std::vector<std::string> NodeConfig::list_http_urls() const {
+  std::vector<std::string> urls;
+  while (urls.size() < list_hosts().size()) urls.push_back(get_http_url(urls.size()));
+  return urls;
 }
 
 std::filesystem::path ClusterConfig::get_marker_path(std::string_view name) const {
@@ -30,9 +41,9 @@ Result<std::vector<NodeId>> ClusterConfig::list_local_nodes() const {
   std::vector<NodeId> local_nodes;
   std::string lookup_error;
   for (const NodeConfig& endpoint : list_endpoints(*this)) {
-    const auto address = resolver.wait_for_host(endpoint.host);
-    if (!address) lookup_error = "; " + address.error().message;
-    if (address && is_local_address(*address)) local_nodes.push_back(endpoint.id);
+    const auto is_local = resolver.is_local_endpoint(endpoint);
+    if (!is_local) lookup_error = "; " + is_local.error().message;
+    if (is_local.value_or(false)) local_nodes.push_back(endpoint.id);
   }
   if (local_nodes.empty()) {
     return make_error("no node in {} has a host that is an address of this machine{}",

@@ -48,6 +48,8 @@ struct NodeConfig {
   Role role = Role::kVoter;
   /// An IPv4 address or a name, for `resolve_address`. The node binds every socket to it.
   std::string host;
+  /// The same on the second network, or empty.
+  std::string second_host;
   std::uint16_t cluster_port = 0;  ///< UDP for messages, and TCP for media repair.
   std::uint16_t http_port = 0;     ///< Voters and sinks.
   std::uint16_t osc_port = 0;      ///< Voters.
@@ -63,7 +65,10 @@ struct NodeConfig {
   std::string rack;
 
   /// "http://host:port" or "https://host:port", without a trailing slash.
-  [[nodiscard]] std::string get_http_url() const;
+  [[nodiscard]] std::string get_http_url(std::size_t network = 0) const;
+  /// `host` and any `second_host`, indexed by network.
+  [[nodiscard]] std::vector<std::string> list_hosts() const;
+  [[nodiscard]] std::vector<std::string> list_http_urls() const;
 };
 
 /// The content of a cluster directory; docs/reference/configuration.md describes its files.

@@ -49,9 +49,16 @@ class ResourceRegistry {
     if (inserted) return;
     table.reject_key(key, fmt::format("is a duplicate: {} uses {}", entry->second, resource));
   }
+  /// An address is on one network. `key` must be a string literal.
+  void register_network(const std::string& host, const TableReader& table, std::string_view key) {
+    const auto other_key = network_keys_.emplace(host, key).first->second;
+    if (other_key == key) return;
+    table.reject_key(key, fmt::format("is {:?}, which is also a {}", host, other_key));
+  }
 
  private:
   std::map<std::string, std::string> owners_;
+  std::map<std::string, std::string_view> network_keys_;
 };
 
 bool is_valid_host(const std::string& host) {
@@ -74,16 +81,12 @@ std::optional<std::int64_t> read_rate(const TableReader& table, std::string_view
 
 std::vector<std::string_view> list_node_keys(Role role) {
   if (role == Role::kPlayer) {
-    return {"host",
-            "rack",
-            "cluster_port",
-            "data_directory",
-            "media_directory",
-            "verify_media",
-            "verify_mb_per_second"};
+    return {"host",           "second_host",     "rack",         "cluster_port",
+            "data_directory", "media_directory", "verify_media", "verify_mb_per_second"};
   }
-  if (role == Role::kSink) return {"host", "rack", "cluster_port", "http_port", "data_directory"};
-  return {"host", "rack", "cluster_port", "http_port", "osc_port", "data_directory"};
+  if (role == Role::kSink)
+    return {"host", "second_host", "rack", "cluster_port", "http_port", "data_directory"};
+  return {"host", "second_host", "rack", "cluster_port", "http_port", "osc_port", "data_directory"};
 }
 
 /// Overrides the defaults in `node`.
@@ -92,17 +95,25 @@ NodeConfig read_node(const TableReader& table, const ClusterConfig& config, Node
   node.uses_tls = config.tls.has_value();
   node.host = table.get_string("host");
   check_host_address(table, "host", node.host);
+  registry.register_network(node.host, table, "host");
+  if (table.contains("second_host")) {
+    node.second_host = table.get_string("second_host");
+    check_host_address(table, "second_host", node.second_host);
+    registry.register_network(node.second_host, table, "second_host");
+  }
   if (table.contains("rack")) node.rack = table.get_text("rack");
 
+  const auto register_port = [&](int port, std::string_view key) {
+    for (const std::string& host : node.list_hosts())
+      registry.register_resource(fmt::format("{}:{}", host, port), node, table, key);
+  };
   const auto read_port = [&](std::string_view key, std::uint16_t& port) {
     if (port == 0) return;
     port = table.get_integer(key, {1, UINT16_MAX - kDeferredPortOffset}, port);
-    registry.register_resource(fmt::format("{}:{}", node.host, port), node, table, key);
+    register_port(port, key);
   };
   read_port("cluster_port", node.cluster_port);
-  registry.register_resource(
-      fmt::format("{}:{}", node.host, node.cluster_port + kDeferredPortOffset), node, table,
-      "cluster_port");
+  register_port(node.cluster_port + kDeferredPortOffset, "cluster_port");
   read_port("http_port", node.http_port);
   read_port("osc_port", node.osc_port);
 
@@ -129,8 +140,8 @@ void read_spares(const TableReader& spares, ClusterConfig& config, ResourceRegis
   for (const std::string& name : spares.list_names(kMaxSpareCount)) {
     if (config.find_node(name)) spares.reject_key(name, "has the name of a node");
     const TableReader table = spares.get_table(name);
-    table.reject_unknown_keys({"host", "rack", "cluster_port", "http_port", "osc_port",
-                               "data_directory", "media_directory"});
+    table.reject_unknown_keys({"host", "second_host", "rack", "cluster_port", "http_port",
+                               "osc_port", "data_directory", "media_directory"});
     config.spares.push_back(read_node(table, config, make_default_spare(config, name), registry));
   }
 }
@@ -242,6 +253,7 @@ void read_settings(const TableReader& root, ClusterConfig& config) {
 std::string format_node(std::string_view table_name, const NodeConfig& node) {
   std::string text = fmt::format("\n[{}.{}]\nhost = {:?}\ncluster_port = {}\n", table_name,
                                  node.name, node.host, node.cluster_port);
+  if (!node.second_host.empty()) text += fmt::format("second_host = {:?}\n", node.second_host);
   if (!node.rack.empty()) text += fmt::format("rack = {:?}\n", node.rack);
   if (node.http_port != 0) text += fmt::format("http_port = {}\n", node.http_port);
   if (node.osc_port != 0) text += fmt::format("osc_port = {}\n", node.osc_port);

@@ -25,8 +25,9 @@ bool can_resolve_majority(const ClusterConfig& config) {
   const EndpointResolver resolver(config);
   const auto resolved_count =
       std::ranges::count_if(config.rig.list_nodes(Role::kVoter), [&](NodeId voter) {
-        return is_resolved(
-            resolver.get_address(get_assigned_endpoint(config, config.hosts, voter)));
+        return std::ranges::any_of(
+            resolver.get_addresses(get_assigned_endpoint(config, config.hosts, voter)),
+            is_resolved);
       });
   return std::cmp_greater(resolved_count, config.rig.voter_count / 2);
 }
@@ -60,6 +61,15 @@ Result<sockaddr_in> resolve_with_timeout(const ClusterConfig& config, const std:
       make_error("cannot resolve host {:?} within {} ms", host, timeout / 1ms));
 }
 
+Result<sockaddr_in> resolve_client_address(const ClusterConfig& config, const std::string& host,
+                                           std::uint16_t port, Duration timeout,
+                                           const std::stop_token& stop) {
+  auto address = resolve_with_timeout(config, host, port, timeout, stop);
+  if (!address || !is_loopback_alias(host, address->sin_addr)) return address;
+  return EndpointResolver(config).wait_for_host(host).map(
+      [&](in_addr selected) { return sockaddr_in{AF_INET, htons(port), selected}; });
+}
+
 }  // namespace
 
 /// Shared with the threads, which are detached because getaddrinfo cannot be interrupted.
@@ -67,6 +77,7 @@ struct EndpointResolver::State {
   struct Host {
     std::atomic<in_addr_t> address = INADDR_ANY;
     bool is_final = false;
+    std::size_t network = 0;
   };
 
   void run_lookups(const std::string& name) {
@@ -85,13 +96,20 @@ struct EndpointResolver::State {
     }
   }
 
+  [[nodiscard]] HostLookups list_lookups(std::size_t network) const {
+    HostLookups selected = lookups;
+    std::erase_if(selected,
+                  [&](const auto& entry) { return hosts.at(entry.first).network != network; });
+    return selected;
+  }
+
   void update_addresses() {
     for (auto& [name, host] : hosts) {
       const auto& lookup = lookups.at(name);
       if (host.is_final || !lookup || !*lookup) continue;
       std::optional selected = MachineAddress{(*lookup)->sin_addr};
       if (is_loopback_alias(name, selected->address))
-        selected = select_machine_address(selected->address, lookups, control);
+        selected = select_machine_address(selected->address, list_lookups(host.network), control);
       // The loss of a route must not replace one provisional address with another.
       const bool is_usable = host.address != INADDR_ANY && !is_loopback_address({host.address});
       if (!selected || (is_usable && !selected->is_final)) continue;
@@ -105,8 +123,8 @@ struct EndpointResolver::State {
   ControlConfig control;
   /// The keys are constant.
   std::map<std::string, Host> hosts;
-  /// The host and the cluster port of each endpoint.
-  std::map<NodeId, std::pair<const Host*, std::uint16_t>> endpoints;
+  /// The hosts and the cluster port of each endpoint.
+  std::map<NodeId, std::pair<std::vector<const Host*>, std::uint16_t>> endpoints;
   std::atomic<std::int64_t> revision = 0;
 
   std::mutex mutex;
@@ -122,9 +140,14 @@ EndpointResolver::EndpointResolver(const ClusterConfig& config, Observer observe
   state_->control = config.control;
   state_->observer = std::move(observer);
   for (const NodeConfig& endpoint : list_endpoints(config)) {
-    state_->endpoints[endpoint.id] = {&state_->hosts[endpoint.host], endpoint.cluster_port};
-    auto& lookup = state_->lookups[endpoint.host];
-    if (is_numeric_host(endpoint.host)) lookup = resolve_address(endpoint.host, 0);
+    auto& [hosts, port] = state_->endpoints[endpoint.id];
+    port = endpoint.cluster_port;
+    for (const std::string& name : endpoint.list_hosts()) {
+      state_->hosts[name].network = hosts.size();
+      hosts.push_back(&state_->hosts[name]);
+      auto& lookup = state_->lookups[name];
+      if (is_numeric_host(name)) lookup = resolve_address(name, 0);
+    }
   }
   state_->update_addresses();
   for (const auto& [name, host] : state_->hosts) {
@@ -144,9 +167,11 @@ EndpointResolver::~EndpointResolver() {
   state_->stopped.notify_all();
 }
 
-sockaddr_in EndpointResolver::get_address(NodeId endpoint) const {
-  const auto& [host, port] = state_->endpoints.at(endpoint);
-  return {AF_INET, htons(port), {host->address}};
+HostAddresses EndpointResolver::get_addresses(NodeId endpoint) const {
+  const auto& [hosts, port] = state_->endpoints.at(endpoint);
+  HostAddresses addresses;
+  for (const auto* host : hosts) addresses.push_back({AF_INET, htons(port), {host->address}});
+  return addresses;
 }
 
 std::int64_t EndpointResolver::get_revision() const {
@@ -163,13 +188,28 @@ Result<in_addr> EndpointResolver::wait_for_host(const std::string& host) const {
   return in_addr{address};
 }
 
-Result<sockaddr_in> resolve_rig_host(const ClusterConfig& config, const std::string& host,
-                                     std::uint16_t port, Duration timeout,
-                                     const std::stop_token& stop) {
-  auto address = resolve_with_timeout(config, host, port, timeout, stop);
-  if (!address || !is_loopback_alias(host, address->sin_addr)) return address;
-  return EndpointResolver(config).wait_for_host(host).map(
-      [&](in_addr selected) { return sockaddr_in{AF_INET, htons(port), selected}; });
+Result<bool> EndpointResolver::is_local_endpoint(const NodeConfig& endpoint) const {
+  Result<bool> result = false;
+  for (const std::string& host : endpoint.list_hosts()) {
+    const auto is_local = wait_for_host(host).map(is_local_address);
+    if (is_local.value_or(false)) return true;
+    if (!is_local) result = is_local;
+  }
+  return result;
+}
+
+Result<HostAddresses> resolve_rig_host(const ClusterConfig& config, const NodeConfig& endpoint,
+                                       std::uint16_t port, Duration timeout,
+                                       const std::stop_token& stop) {
+  HostAddresses addresses;
+  Error error;
+  for (const std::string& host : endpoint.list_hosts()) {
+    const auto address = resolve_client_address(config, host, port, timeout, stop);
+    if (!address) error = address.error();
+    addresses.push_back(address.value_or(sockaddr_in()));
+  }
+  if (std::ranges::any_of(addresses, is_resolved)) return addresses;
+  return tl::unexpected(error);
 }
 
 }  // namespace cuelock

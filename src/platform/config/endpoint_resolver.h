@@ -28,24 +28,31 @@ class EndpointResolver {
   /// Does not wait for running lookups.
   ~EndpointResolver();
 
-  /// The cluster address of `endpoint`; see `is_resolved`. These two take no lock.
-  [[nodiscard]] sockaddr_in get_address(NodeId endpoint) const;
+  /// The cluster port of `endpoint` on each of its networks. These three take no lock.
+  [[nodiscard]] HostAddresses get_addresses(NodeId endpoint) const;
+  [[nodiscard]] sockaddr_in get_address(NodeId endpoint) const {
+    return get_addresses(endpoint).front();
+  }
   /// Increases after each change of an address.
   [[nodiscard]] std::int64_t get_revision() const;
 
   /// Waits until `host` has an address or its first lookup has failed.
   [[nodiscard]] Result<in_addr> wait_for_host(const std::string& host) const;
+  /// Whether an address of `endpoint` belongs to this machine. It waits as above, and fails if a
+  /// name that could be this machine's has not resolved.
+  [[nodiscard]] Result<bool> is_local_endpoint(const NodeConfig& endpoint) const;
 
  private:
   struct State;
   std::shared_ptr<State> state_;
 };
 
-/// For clients: the address that an EndpointResolver on this machine gives `host`. A lookup fails
-/// after `timeout`, unless most voters' names are slow too, in which case no command could work.
-[[nodiscard]] Result<sockaddr_in> resolve_rig_host(const ClusterConfig& config,
-                                                   const std::string& host, std::uint16_t port,
-                                                   Duration timeout,
-                                                   const std::stop_token& stop = {});
+/// For clients: the addresses that an EndpointResolver on this machine gives `endpoint`, with
+/// `port`. It is an error if none resolves. A lookup fails after `timeout`, unless most voters'
+/// names are slow too, in which case no command could work.
+[[nodiscard]] Result<HostAddresses> resolve_rig_host(const ClusterConfig& config,
+                                                     const NodeConfig& endpoint, std::uint16_t port,
+                                                     Duration timeout,
+                                                     const std::stop_token& stop = {});
 
 }  // namespace cuelock

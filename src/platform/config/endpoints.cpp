@@ -19,6 +19,7 @@ constexpr std::int64_t kVersionWithoutClusterId = 1;
 void move_node(const ClusterConfig& config, const NodeConfig& endpoint,
                const HostAssignment& assignment, NodeConfig& node) {
   node.host = endpoint.host;
+  node.second_host = endpoint.second_host;
   node.rack = endpoint.rack;
   node.cluster_port = endpoint.cluster_port;
   if (node.http_port != 0) node.http_port = endpoint.http_port;

@@ -11,6 +11,7 @@
 #include "showfile/show_file.h"
 #include "showfile/show_names.h"
 #include "storage/log_format.h"
+#include "system/address.h"
 #include "system/files.h"
 
 namespace cuelock {
@@ -66,6 +67,7 @@ Result<> validate_options(const InitOptions& options) {
         validate_surface_names(options.surface_names),
         check_range("--racks", options.rack_count, options.sink_count > 1 ? 2 : 1, kMaxRackCount),
         check_range("--spares", options.spare_count, 0, kMaxSpareCount),
+        check_range("--networks", options.network_count, 1, kMaxNetworkCount),
         check_range("--assets", options.asset_count, 1, kMaxAssetCount),
         check_range("--media-bytes", options.media_bytes, 0, kMaxMediaBytes),
         check_range("--lead-frames", options.lead_frames.value_or(kMinLeadFrames), kMinLeadFrames,
@@ -80,18 +82,22 @@ Result<> validate_options(const InitOptions& options) {
 
 /// Gives the nodes consecutive addresses in a random /21 network inside 127.0.0.0/8, so that
 /// several clusters can use the same ports. It avoids 127.0.0.0/16, where system services listen.
-void assign_loopback_hosts(ClusterConfig& config) {
+/// A second address differs only in the lowest bit of its second octet.
+void assign_loopback_hosts(ClusterConfig& config, std::size_t network_count) {
   constexpr std::size_t kHostsPerSubnet = 250;
   constexpr std::size_t kSubnetsPerCluster = 8;
   std::random_device random;
-  const std::size_t second_octet = 1 + (random() % 254);
+  const std::size_t second_octet = 2 + (2 * (random() % 126));
   const std::size_t first_subnet = random() % (256 / kSubnetsPerCluster) * kSubnetsPerCluster;
   for (auto* nodes : {&config.nodes, &config.spares}) {
     for (NodeConfig& node : *nodes) {
       const auto index = config.get_endpoint_index(node.id);
-      node.host =
-          fmt::format("127.{}.{}.{}", second_octet, first_subnet + (index / kHostsPerSubnet),
-                      1 + (index % kHostsPerSubnet));
+      const auto format_host = [&](std::size_t network) {
+        return fmt::format("127.{}.{}.{}", second_octet + network,
+                           first_subnet + (index / kHostsPerSubnet), 1 + (index % kHostsPerSubnet));
+      };
+      node.host = format_host(0);
+      if (network_count > 1) node.second_host = format_host(1);
     }
   }
 }
@@ -127,7 +133,7 @@ ClusterConfig make_local_config(const InitOptions& options) {
   for (std::size_t index = 0; index < options.spare_count; ++index) {
     config.spares.push_back(make_default_spare(config, fmt::format("spare-{}", index)));
   }
-  assign_loopback_hosts(config);
+  assign_loopback_hosts(config, options.network_count);
   return config;
 }
 

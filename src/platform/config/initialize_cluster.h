@@ -33,6 +33,7 @@ struct InitOptions {
   std::int64_t render_window_us = 0;
   std::int64_t decode_us = kDefaultDecodeUs;
   std::size_t spare_count = 0;
+  std::size_t network_count = 1;
   /// The settings, surfaces and hosts of a rig file, in place of those above.
   std::optional<ClusterConfig> layout;
   /// For the sample show.

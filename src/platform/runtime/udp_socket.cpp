@@ -24,6 +24,7 @@ constexpr Duration kSendWarningInterval = 10s;
 struct UdpSocket::ReceiveBuffers {
   struct Descriptor {
     iovec vector;
+    LocalTime arrival;
     alignas(cmsghdr) std::array<char, kTimestampControlBytes + CMSG_SPACE(sizeof(int))> control;
   };
   std::array<mmsghdr, kPacketsPerReceive> packets;
@@ -117,30 +118,48 @@ std::optional<sockaddr_in> UdpSocket::take_refused_address() {
 }
 
 bool UdpSocket::receive_datagrams(const DatagramHandler& handler) {
+  receive_packets();
+  while (next_packet_index_ < packet_count_) deliver_packet(handler);
+  return may_have_more_packets();
+}
+
+void UdpSocket::receive_packets() {
   auto& [packets, descriptors, payloads] = *buffers_;
   for (std::size_t index = 0; index < kPacketsPerReceive; ++index) {
-    auto& [vector, control] = descriptors[index];
+    auto& [vector, arrival, control] = descriptors[index];
     vector = {payloads[index].data(), payloads[index].size()};
     packets[index] = {{.msg_iov = &vector,
                        .msg_iovlen = 1,
                        .msg_control = control.data(),
                        .msg_controllen = control.size()}};
   }
-  const int packet_count =
-      ::recvmmsg(socket_.get(), packets.data(), kPacketsPerReceive, 0, nullptr);
-
-  for (int index = 0; index < packet_count; ++index) {
-    auto& packet = packets[index];
-    last_arrival_ = get_arrival_time(packet.msg_hdr, last_arrival_);
-    const std::string_view bytes(payloads[index].data(), packet.msg_len);
-    // The kernel may have coalesced datagrams of this size.
-    const std::size_t segment_size =
-        find_control_value<unsigned>(packet.msg_hdr, SOL_UDP, UDP_GRO).value_or(packet.msg_len);
-    for (std::size_t offset = 0; offset < bytes.size(); offset += segment_size) {
-      handler(bytes.substr(offset, segment_size), last_arrival_);
-    }
+  packet_count_ =
+      std::max(::recvmmsg(socket_.get(), packets.data(), kPacketsPerReceive, 0, nullptr), 0);
+  next_packet_index_ = 0;
+  for (std::size_t index = 0; index < packet_count_; ++index) {
+    last_arrival_ = get_arrival_time(packets[index].msg_hdr, last_arrival_);
+    descriptors[index].arrival = last_arrival_;
   }
-  return packet_count == kPacketsPerReceive;
+}
+
+LocalTime UdpSocket::get_next_arrival() const {
+  return next_packet_index_ < packet_count_ ? buffers_->descriptors[next_packet_index_].arrival
+                                            : kDistantFuture;
+}
+
+void UdpSocket::deliver_packet(const DatagramHandler& handler) {
+  const auto index = next_packet_index_++;
+  const auto& packet = buffers_->packets[index];
+  const std::string_view bytes(buffers_->payloads[index].data(), packet.msg_len);
+  // The kernel may have coalesced datagrams of this size.
+  const std::size_t segment_size =
+      find_control_value<unsigned>(packet.msg_hdr, SOL_UDP, UDP_GRO).value_or(packet.msg_len);
+  for (std::size_t offset = 0; offset < bytes.size(); offset += segment_size)
+    handler(bytes.substr(offset, segment_size), buffers_->descriptors[index].arrival);
+}
+
+bool UdpSocket::may_have_more_packets() const {
+  return packet_count_ == kPacketsPerReceive;
 }
 
 }  // namespace cuelock

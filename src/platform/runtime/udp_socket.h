@@ -32,6 +32,17 @@ class UdpSocket {
   /// Handles the datagrams of one system call. Returns false if that has emptied the socket.
   bool receive_datagrams(const DatagramHandler& handler);
 
+  // The steps of that, for merging several sockets.
+
+  /// Makes one system call. Requires that no packet is buffered.
+  void receive_packets();
+  /// Of the first buffered packet; kDistantFuture without one.
+  [[nodiscard]] LocalTime get_next_arrival() const;
+  /// Removes that packet, and handles its datagrams.
+  void deliver_packet(const DatagramHandler& handler);
+  /// Whether the last system call may have left packets in the kernel.
+  [[nodiscard]] bool may_have_more_packets() const;
+
   /// Makes the kernel queue ICMP errors. Each also fails one later send, so use a separate socket.
   void enable_error_queue();
   /// Removes the next queued error. Returns its destination if that port was closed.
@@ -54,6 +65,8 @@ class UdpSocket {
   std::size_t segment_bytes_;
   std::size_t max_packet_bytes_ = 0;
   std::unique_ptr<ReceiveBuffers> buffers_;
+  std::size_t packet_count_ = 0;
+  std::size_t next_packet_index_ = 0;
   LocalTime last_arrival_;
   LocalTime next_warning_time_ = kDistantPast;
   std::int64_t dropped_packet_count_ = 0;

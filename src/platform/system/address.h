@@ -5,10 +5,16 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 
 namespace cuelock {
+
+inline constexpr std::size_t kMaxNetworkCount = 2;
+
+/// The address of one port of a host on each of its networks; see `is_resolved`.
+using HostAddresses = std::vector<sockaddr_in>;
 
 /// `host` is an IPv4 address or a name. Resolving a name may block. Of several addresses, it
 /// prefers one that is not loopback.
@@ -23,6 +29,12 @@ namespace cuelock {
 }
 [[nodiscard]] inline bool is_loopback_address(in_addr address) {
   return ntohl(address.s_addr) >> 24U == IN_LOOPBACKNET;
+}
+
+/// The same addresses with another port. 0 lets the kernel choose one.
+[[nodiscard]] inline HostAddresses replace_port(HostAddresses addresses, std::uint16_t port) {
+  for (sockaddr_in& address : addresses) address.sin_port = htons(port);
+  return addresses;
 }
 
 /// For example "192.0.2.11".

@@ -34,6 +34,7 @@ class StopSignal {
   [[nodiscard]] bool is_requested() const { return wait_for(0s); }
   /// Waits for poll(2) `events` on `descriptor`. Returns false on a timeout or a stop request.
   [[nodiscard]] bool wait_for_events(int descriptor, std::int16_t events, Duration timeout) const;
+  [[nodiscard]] int get_descriptor() const { return notifier_.get_descriptor(); }
 
  private:
   Notifier notifier_;

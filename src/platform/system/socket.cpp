@@ -29,6 +29,7 @@ void enlarge_send_buffer(int socket, int byte_count) {
 
 void bind_socket(int socket, const sockaddr_in& address) {
   const std::string operation = "cannot bind " + format_address(address);
+  set_socket_option(socket, IPPROTO_IP, IP_FREEBIND, 1);
   check_system_call(::bind(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address),
                     operation);
 }

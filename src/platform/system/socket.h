@@ -25,6 +25,7 @@ void enlarge_send_buffer(int socket, int byte_count);
 /// A non-blocking IPv4 socket. `type` is SOCK_DGRAM or SOCK_STREAM.
 [[nodiscard]] FileDescriptor open_socket(int type);
 void set_socket_option(int socket, int level, int name, int value);
+/// Also binds the address of an interface that is down, which works once that is up.
 void bind_socket(int socket, const sockaddr_in& address);
 
 /// recvmsg(2) without blocking. If it returns bytes, it advances `last_arrival` to their kernel

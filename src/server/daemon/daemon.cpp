@@ -24,6 +24,8 @@ namespace {
 
 constexpr std::size_t kLogQueueLength = 256;
 constexpr Duration kIdlePollInterval = 20ms;
+/// After this long, a node starts if one of its two names has resolved.
+constexpr Duration kSecondLookupTimeout = 2s;
 
 /// A blocked standard error loses log lines and never delays the protocol thread.
 void start_logger(const std::string& node_name) {
@@ -77,6 +79,30 @@ class IdleNode final : public Node {
   NodeContext& context_;
 };
 
+/// Returns false on a termination signal.
+bool wait_for_addresses(const EndpointResolver& resolver, NodeId endpoint,
+                        const TerminationSignal& termination) {
+  const LocalTime deadline = read_monotonic_clock() + kSecondLookupTimeout;
+  while (!std::ranges::all_of(resolver.get_addresses(endpoint), is_resolved)) {
+    if (read_monotonic_clock() > deadline &&
+        std::ranges::any_of(resolver.get_addresses(endpoint), is_resolved)) {
+      spdlog::warn("starting with one network; restart this node once its other name resolves");
+      break;
+    }
+    if (termination.wait_for(kIdlePollInterval)) return false;
+  }
+  return true;
+}
+
+/// Sockets bind any address, so that one interface may be down. With neither address, the node has
+/// been started on the wrong machine, or too early.
+void check_local_address(HostAddresses addresses) {
+  std::erase_if(addresses, std::not_fn(is_resolved));
+  if (std::ranges::any_of(addresses, is_local_address, &sockaddr_in::sin_addr)) return;
+  throw std::system_error(EADDRNOTAVAIL, std::generic_category(),
+                          "cannot bind " + format_address(addresses.front()));
+}
+
 Result<> run_role(const LocalEndpoint& endpoint, EventLoop& loop, bool& needs_stored_log) {
   const ClusterConfig& config = endpoint.config;
   if (!endpoint.node) {
@@ -86,16 +112,19 @@ Result<> run_role(const LocalEndpoint& endpoint, EventLoop& loop, bool& needs_st
     return {};
   }
   NodeConfig node = config.get_node(*endpoint.node);
-  // Every server binds this address, without a lookup of its own.
-  node.host = format_address(endpoint.address.sin_addr);
+  // Every server binds these addresses, without a lookup of its own.
+  HostAddresses addresses = endpoint.addresses;
+  std::erase_if(addresses, std::not_fn(is_resolved));
+  node.host = format_address(addresses.front().sin_addr);
+  node.second_host = addresses.size() > 1 ? format_address(addresses.back().sin_addr) : "";
   const auto start_time = read_monotonic_clock();
   if (auto result = claim_data_directory(config, node); !result) return result;
   // Version 0.1.0 kept the markers of every user there.
   if (!node.marker_path.empty()) migrate_marker(kSharedMemoryDirectory, node.marker_path);
   apply_node_scheduling(config, node.id);
   ::prctl(PR_SET_TIMERSLACK, 1);
-  spdlog::info("started on {}:{} as incarnation {:016x} of {}", node.host, node.cluster_port,
-               loop.get_context().incarnation.value, node.name);
+  spdlog::info("started on {}:{} as incarnation {:016x} of {}", fmt::join(node.list_hosts(), ","),
+               node.cluster_port, loop.get_context().incarnation.value, node.name);
   Duration decode_cpu_time{};
   if (node.role == Role::kVoter) {
     run_voter(config, node, loop);
@@ -121,9 +150,7 @@ Result<StopReason> run_endpoint(ClusterConfig config, const NodeConfig& endpoint
   prefault_heap();
   start_logger(endpoint.name);
   const EndpointResolver resolver(config, log_lookup);
-  while (!is_resolved(resolver.get_address(endpoint.id))) {
-    if (termination.wait_for(kIdlePollInterval)) return StopReason::kSignal;
-  }
+  if (!wait_for_addresses(resolver, endpoint.id, termination)) return StopReason::kSignal;
   const auto cores = list_allowed_cores();
   bool needs_stored_log = false;
   while (!termination.wait_for(0s)) {
@@ -136,6 +163,7 @@ Result<StopReason> run_endpoint(ClusterConfig config, const NodeConfig& endpoint
       node.reset();
     }
     const LocalEndpoint local{current, endpoint, resolver, node};
+    check_local_address(local.addresses);
     EventLoop loop(local, termination);
     if (const auto result = run_role(local, loop, needs_stored_log); !result)
       return tl::unexpected(result.error());

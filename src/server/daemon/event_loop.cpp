@@ -37,12 +37,14 @@ NodeContext make_context(const LocalEndpoint& endpoint) {
 }
 
 /// Indexed by `Rig::get_node_index`, which also has a value for an idle endpoint.
-std::vector<sockaddr_in> list_node_addresses(const LocalEndpoint& endpoint) {
-  std::vector<sockaddr_in> addresses;
+std::vector<HostAddresses> list_node_addresses(const LocalEndpoint& endpoint) {
+  std::vector<HostAddresses> addresses;
   for (const NodeConfig& node : endpoint.config.nodes) {
-    addresses.push_back(endpoint.get_node_address(endpoint.config.hosts, node.id));
+    addresses.push_back(node.id == endpoint.node
+                            ? endpoint.addresses
+                            : endpoint.get_node_addresses(endpoint.config.hosts, node.id));
   }
-  addresses.push_back(endpoint.get_address());
+  addresses.push_back(endpoint.addresses);
   return addresses;
 }
 
@@ -71,9 +73,12 @@ void EventLoop::run_steps(Node& node, const std::function<void()>& poll_node) {
        running = !has_ended_ && follow_hosts() && wait_for_input()) {
     apply_trace_command(node);
     context_.wall_time = read_wall_time();
-    messenger_.receive_messages(tracer_ ? *tracer_ : node);
+    const bool needs_poll = messenger_.receive_messages(tracer_ ? *tracer_ : node);
     end_activity(TraceEvent::kReceiving);
-    if (has_probe_error_) messenger_.receive_probe_error(node);
+    if (!needs_poll && !has_other_input_ && context_.now < context_.wake_time) continue;
+    for (std::size_t network = 0; network < kMaxNetworkCount; ++network) {
+      if (has_probe_error_.at(network)) messenger_.receive_probe_error(node, network);
+    }
     context_.wake_time = kDistantFuture;
     poll_node();
     if (tracer_) {
@@ -104,12 +109,12 @@ void EventLoop::apply_trace_command(Node& node) {
   }
 }
 
-bool EventLoop::handle_host_datagram(std::string_view datagram) {
+bool EventLoop::handle_host_datagram(std::string_view datagram, std::size_t network) {
   const auto content = open_host_datagram(endpoint_.config.cluster_key, datagram);
   // Messages for a node may reach an idle endpoint before or after its assignment.
   if (!content) return !endpoint_.node;
   if (const auto* probe = std::get_if<LinkProbe>(&*content)) {
-    messenger_.send_datagram(probe->reply_address, datagram);
+    messenger_.send_datagram(network, probe->reply_address, datagram);
     return true;
   }
   const auto& assignment = std::get<HostAssignment>(*content);
@@ -124,11 +129,11 @@ bool EventLoop::follow_hosts() {
   if (std::exchange(address_revision_, address_revision) != address_revision) {
     if (endpoint_.has_new_address()) return false;
     for (const NodeConfig& node : endpoint_.config.nodes)
-      messenger_.set_address(node.id, endpoint_.get_node_address(hosts, node.id));
+      messenger_.set_addresses(node.id, endpoint_.get_node_addresses(hosts, node.id));
   }
   if (std::exchange(host_revision_, hosts.get_revision()) == hosts.get_revision()) return true;
   for (const HostAssignment& assignment : hosts.list_assignments()) {
-    messenger_.move_node(assignment, endpoint_.get_node_address(hosts, assignment.node));
+    messenger_.move_node(assignment, endpoint_.get_node_addresses(hosts, assignment.node));
   }
   maintenance_.set_hosts(hosts);
   const ClusterConfig& config = endpoint_.config;
@@ -141,10 +146,12 @@ bool EventLoop::follow_hosts() {
 }
 
 bool EventLoop::wait_for_input() {
-  std::array<pollfd, 4> descriptors{{{messenger_.get_descriptor(), POLLIN},
-                                     {notifier_.get_descriptor(), POLLIN},
+  std::array<pollfd, 6> descriptors{{{notifier_.get_descriptor(), POLLIN},
                                      {termination_.get_descriptor(), POLLIN},
-                                     {messenger_.get_probe_descriptor()}}};
+                                     {messenger_.get_probe_descriptor(0)},
+                                     {messenger_.get_probe_descriptor(1)},
+                                     {messenger_.get_descriptor(0), POLLIN},
+                                     {messenger_.get_descriptor(1), POLLIN}}};
 
   // Deferred messages leave while there is nothing else to do.
   for (bool sending = true; sending;) {
@@ -157,9 +164,10 @@ bool EventLoop::wait_for_input() {
     end_activity(std::nullopt);
     sending = sending && result == 0 && remaining > Duration();
   }
-  if (descriptors[1].revents != 0) notifier_.consume_notifications();
-  has_probe_error_ = descriptors[3].revents != 0;
-  return descriptors[2].revents == 0 && !maintenance_.is_restart_requested();
+  if (descriptors[0].revents != 0) notifier_.consume_notifications();
+  has_probe_error_ = {descriptors[2].revents != 0, descriptors[3].revents != 0};
+  has_other_input_ = descriptors[0].revents != 0 || has_probe_error_[0] || has_probe_error_[1];
+  return descriptors[1].revents == 0 && !maintenance_.is_restart_requested();
 }
 
 void EventLoop::log_events() {

@@ -25,6 +25,7 @@ class EventLoop {
   [[nodiscard]] Tracer* get_tracer() { return tracer_.get(); }
   [[nodiscard]] ClusterStatus add_datagram_counts(ClusterStatus status) const {
     status.datagram_counts = messenger_.get_datagram_counts();
+    status.networks = messenger_.get_network_monitor().get_status();
     return status;
   }
   /// A function with which any thread causes another step.
@@ -39,7 +40,7 @@ class EventLoop {
   void end_incarnation() { has_ended_ = true; }
 
  private:
-  bool handle_host_datagram(std::string_view datagram);
+  bool handle_host_datagram(std::string_view datagram, std::size_t network);
   /// Applies changes of the HostTable and of addresses. Returns false if this endpoint has a new
   /// assignment or address.
   bool follow_hosts();
@@ -59,7 +60,9 @@ class EventLoop {
   Messenger messenger_;
   std::unique_ptr<Tracer> tracer_;
   Notifier notifier_;
-  bool has_probe_error_ = false;
+  std::array<bool, kMaxNetworkCount> has_probe_error_{};
+  /// The last wait was ended by something other than a datagram.
+  bool has_other_input_ = true;
   bool has_ended_ = false;
   rusage thread_usage_{};  ///< At the end of the previous step.
   std::int64_t host_revision_ = 0;

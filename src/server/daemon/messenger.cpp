@@ -20,78 +20,95 @@ constexpr Duration kWarningInterval = 10s;
 }  // namespace
 
 Messenger::Messenger(NodeContext& context, const SecureChannel::Key& key,
-                     std::span<const sockaddr_in> addresses, FallbackHandler fallback)
+                     std::span<const HostAddresses> addresses, FallbackHandler fallback)
     : context_(context),
       socket_(addresses[context.rig.get_node_index(context.id)], kMaxDatagramBytes),
-      deferred_socket_(get_deferred_address(addresses[context.rig.get_node_index(context.id)]),
+      deferred_socket_(get_deferred_addresses(addresses[context.rig.get_node_index(context.id)]),
                        kMaxDatagramBytes),
+      probe_socket_(context.rig.get_role(context.id) == Role::kVoter
+                        ? replace_port(addresses[context.rig.get_node_index(context.id)], 0)
+                        : HostAddresses(),
+                    kMaxDatagramBytes),
       channel_(key, context.rig, context.id, context.incarnation),
+      network_monitor_(context),
       fallback_(std::move(fallback)) {
   for (const auto& name : list_message_types()) datagram_counts_.push_back({name});
-  if (context.rig.get_role(context.id) == Role::kVoter) {
-    auto address = addresses[context.rig.get_node_index(context.id)];
-    address.sin_port = 0;
-    probe_socket_.emplace(address, kMaxDatagramBytes).enable_error_queue();
+  auto* probe_sender = &socket_;
+  for (std::size_t network = 0; network < kMaxNetworkCount; ++network) {
+    if (auto* socket = probe_socket_.find_socket(network)) {
+      socket->enable_error_queue();
+      probe_sender = &probe_socket_;
+    }
   }
-  for (const NodeId destination : context.rig.list_nodes()) {
-    const auto& address = addresses[routes_.size()];
-    routes_.push_back({{{destination, address, &socket_},
-                        {destination, get_deferred_address(address), &socket_},
-                        {destination, address, probe_socket_ ? &*probe_socket_ : &socket_}}});
+  for (const NodeId node : context.rig.list_nodes()) {
+    routes_.push_back({{{node, &socket_}, {node, &socket_}, {node, probe_sender}}});
+    set_addresses(node, addresses[context.rig.get_node_index(node)]);
   }
 }
 
-void Messenger::move_node(const HostAssignment& assignment, const sockaddr_in& address) {
+void Messenger::move_node(const HostAssignment& assignment, const HostAddresses& addresses) {
   channel_.set_host_generation(assignment.node, assignment.generation);
-  set_address(assignment.node, address);
+  set_addresses(assignment.node, addresses);
 }
 
-void Messenger::set_address(NodeId node, const sockaddr_in& address) {
-  for (auto& route : routes_.at(context_.rig.get_node_index(node))) route.address = address;
-  get_route(node, Delivery::kDeferred).address = get_deferred_address(address);
+void Messenger::set_addresses(NodeId node, const HostAddresses& addresses) {
+  for (auto& route : routes_.at(context_.rig.get_node_index(node))) route.addresses = addresses;
+  get_route(node, Delivery::kDeferred).addresses = get_deferred_addresses(addresses);
+  network_monitor_.set_network_count(node, addresses.size());
 }
 
-void Messenger::receive_probe_error(Node& node) {
-  const auto refused = probe_socket_ ? probe_socket_->take_refused_address() : std::nullopt;
+void Messenger::receive_probe_error(Node& node, std::size_t network) {
+  const auto refused = probe_socket_.find_socket(network)->take_refused_address();
   if (!refused) return;
   for (const auto voter : context_.rig.list_nodes(Role::kVoter)) {
-    const auto& address = get_route(voter, Delivery::kProbe).address;
-    if (address.sin_addr.s_addr == refused->sin_addr.s_addr &&
-        address.sin_port == refused->sin_port)
-      node.observe_unreachable(voter);
+    for (const auto& address : get_route(voter, Delivery::kProbe).addresses) {
+      if (address.sin_addr.s_addr == refused->sin_addr.s_addr &&
+          address.sin_port == refused->sin_port)
+        node.observe_unreachable(voter);
+    }
   }
 }
 
-void Messenger::receive_messages(Node& node) {
+bool Messenger::receive_messages(Node& node) {
+  first_copy_count_ = second_copy_count_ = 0;
   const auto deadline = read_monotonic_clock() + kMaxReceiveDuration;
   for (bool more = true; more;) {
     context_.now = std::min(read_monotonic_clock(), deadline);
     more = receive_datagrams(node, Delivery::kDeferred, deadline);
     more = receive_datagrams(node, Delivery::kUrgent, deadline) || more;
   }
+  return first_copy_count_ > 0 || second_copy_count_ == 0;
 }
 
 bool Messenger::receive_datagrams(Node& node, Delivery delivery, LocalTime deadline) {
   auto& socket = delivery == Delivery::kUrgent ? socket_ : deferred_socket_;
-  const auto handler = [&](std::string_view datagram, LocalTime arrival) {
-    handle_datagram(node, datagram, arrival, delivery);
+  const auto handler = [&](std::string_view datagram, LocalTime arrival, std::size_t network) {
+    handle_datagram(node, datagram, arrival, delivery, network);
   };
-  return socket.receive_datagrams(std::cref(handler)) && socket.get_last_arrival() < deadline;
+  return socket.receive_datagrams(std::cref(handler), deadline);
 }
 
 void Messenger::handle_datagram(Node& node, std::string_view datagram, LocalTime arrival,
-                                Delivery delivery) {
+                                Delivery delivery, std::size_t network) {
   using enum SecureChannel::Disposition;
   const auto [disposition, sender, incarnation, bytes] = channel_.open_datagram(datagram);
+  if (disposition != kUnauthenticated) network_monitor_.count_arrival(sender, network);
+  ++(disposition == kDuplicate ? second_copy_count_ : first_copy_count_);
+  if (disposition == kDuplicate) return;
   const auto message = disposition == kMessage ? decode_message(bytes) : std::nullopt;
   ++datagram_counts_[message ? message->index() : kOtherMessageType].received_count;
   switch (disposition) {
     case kMessage:
-      if (message) node.receive_message({sender, incarnation, arrival, delivery}, *message);
+      if (!message) break;
+      if (const auto* report = std::get_if<NetworkReport>(&*message)) {
+        network_monitor_.receive_report(sender, *report);
+      } else {
+        node.receive_message({sender, incarnation, arrival, delivery}, *message);
+      }
       break;
     case kNeedsHandshake:
       ++datagram_counts_[kOtherMessageType].sent_count;
-      socket_.send_batch(get_route(sender, Delivery::kUrgent).address,
+      socket_.send_batch(get_route(sender, Delivery::kUrgent).addresses,
                          channel_.seal_handshake(sender, incarnation));
       break;
     case kPeerRestarted:
@@ -102,16 +119,18 @@ void Messenger::handle_datagram(Node& node, std::string_view datagram, LocalTime
       }
       break;
     case kUnauthenticated:
-      if ((fallback_ && fallback_(datagram)) || arrival < next_warning_time_) break;
+      if ((fallback_ && fallback_(datagram, network)) || arrival < next_warning_time_) break;
       next_warning_time_ = arrival + kWarningInterval;
       context_.record_event("datagram_failed_authentication");
       break;
     case kConsumed:
+    case kDuplicate:
       break;
   }
 }
 
 void Messenger::send_messages() {
+  network_monitor_.poll();
   if (context_.outbox.empty()) return;
   std::vector<Route*> routes;
   const Message* previous = nullptr;
@@ -153,7 +172,7 @@ void Messenger::transmit_messages(Route& route) {
     datagram_counts_[message->type_index].sent_count +=
         1 + ((std::ssize(send_buffer_) - offset - 1) / std::int64_t{kMaxDatagramBytes});
     if (continues_batch) continue;
-    route.socket->send_batch(route.address, send_buffer_);
+    route.socket->send_batch(route.addresses, send_buffer_);
     send_buffer_.clear();
   }
 }

@@ -85,7 +85,7 @@ void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& l
                  {.on_input = loop.make_waker(),
                   .read_staged_media = [name_loader] { return name_loader->load_names(); }});
   const HttpServer http(hub, make_http_options(config, node));
-  AdapterContext adapters(hub, config.control, node.host);
+  AdapterContext adapters(hub, config.control, node.list_hosts());
   OscServer osc(adapters, node.osc_port);
   open_msc_inputs(adapters);
   const TimecodeReaders timecode_readers(adapters);

@@ -63,12 +63,12 @@ void HostAnnouncer::send_assignments(const HostTable& hosts) {
     std::erase_if(assignments, [&](const auto& other) { return other.node != endpoint_.node; });
   }
   if (assignments.empty()) return;
-  if (!socket_) socket_.emplace(endpoint_.get_source_address(), kMaxDatagramBytes);
+  if (!socket_) socket_.emplace(endpoint_.get_source_addresses(), kMaxDatagramBytes);
   const auto endpoints = list_endpoint_ids(endpoint_.config);
   for (const HostAssignment& assignment : assignments) {
     const std::string datagram = seal_host_datagram(endpoint_.config.cluster_key, assignment);
     for (const NodeId id : endpoints) {
-      socket_->send_batch(get_deferred_address(endpoint_.resolver.get_address(id)), datagram);
+      socket_->send_batch(get_deferred_addresses(endpoint_.resolver.get_addresses(id)), datagram);
     }
   }
 }

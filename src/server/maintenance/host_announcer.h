@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "maintenance/local_endpoint.h"
-#include "runtime/udp_socket.h"
+#include "runtime/redundant_socket.h"
 #include "system/notifier.h"
 
 namespace cuelock {
@@ -29,7 +29,7 @@ class HostAnnouncer {
   mutable std::mutex mutex_;
   HostTable hosts_;
   std::int64_t stored_revision_ = 0;
-  std::optional<UdpSocket> socket_;
+  std::optional<RedundantSocket> socket_;
   Notifier changed_;
   StopSignal stop_;
   std::jthread thread_;

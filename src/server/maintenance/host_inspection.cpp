@@ -1,6 +1,7 @@
 #include "maintenance/host_inspection.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <fstream>
@@ -13,6 +14,7 @@
 #include "maintenance/link_measurement.h"
 #include "model/disk.h"
 #include "runtime/scheduling.h"
+#include "runtime/udp_socket.h"
 #include "system/clock.h"
 #include "system/files.h"
 #include "system/system_call.h"
@@ -126,8 +128,8 @@ std::uint64_t hash_settings(const ClusterConfig& config) {
     text += fmt::format("\n{} {} {}", surface.name, surface.optional, surface.output_delay_frames);
   }
   for (const NodeConfig& endpoint : list_endpoints(config)) {
-    text += fmt::format("\n{} {} {} {} {}", endpoint.name, endpoint.host, endpoint.cluster_port,
-                        endpoint.http_port, endpoint.osc_port);
+    text += fmt::format("\n{} {} {} {} {}", endpoint.name, fmt::join(endpoint.list_hosts(), ","),
+                        endpoint.cluster_port, endpoint.http_port, endpoint.osc_port);
   }
   return hash_bytes(text);
 }
@@ -161,13 +163,13 @@ std::uint64_t hash_tokens(const ClusterConfig& config) {
 }
 
 HostInspection inspect_host(const LocalEndpoint& endpoint, const HostTable& hosts) {
-  UdpSocket socket(endpoint.get_source_address(), kMaxDatagramBytes);
+  const UdpSocket socket(endpoint.get_source_addresses().front(), kMaxDatagramBytes);
   HostInspection inspection{.program_version = std::string(get_program_version()),
                             .settings_hash = hash_settings(endpoint.config),
                             .receive_buffer_bytes = get_buffer_bytes(socket, SO_RCVBUF),
                             .send_buffer_bytes = get_buffer_bytes(socket, SO_SNDBUF),
                             .max_neighbour_count = read_max_neighbour_count(),
-                            .links = measure_links(endpoint, hosts, socket),
+                            .links = measure_links(endpoint, hosts),
                             .media_versions = list_complete_versions(endpoint),
                             .exposed_secrets = list_exposed_secrets(endpoint.config),
                             .loses_markers_at_logout = !find_volatile_directory(),

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "maintenance/host_datagram.h"
+#include "runtime/redundant_socket.h"
 #include "runtime/scheduling.h"
 #include "system/clock.h"
 #include "system/system_call.h"
@@ -35,36 +36,56 @@ std::vector<NodeId> list_peers(const LocalEndpoint& endpoint) {
   return peers;
 }
 
+/// One port of a peer, on a network that both hosts have.
+struct ProbeTarget {
+  std::size_t network = 0;
+  sockaddr_in address{};
+};
+
+std::vector<ProbeTarget> list_targets(const LocalEndpoint& endpoint, const HostAddresses& peer) {
+  std::vector<ProbeTarget> targets;
+  while (targets.size() < std::min(endpoint.addresses.size(), peer.size()))
+    targets.push_back({targets.size(), peer[targets.size()]});
+  return targets;
+}
+
 /// Sends probes and matches their replies.
 class Prober {
  public:
-  Prober(const ClusterKey& key, UdpSocket& socket) : key_(key), socket_(socket) {
-    socklen_t size = sizeof reply_address_;
-    check_system_call(
-        ::getsockname(socket.get_descriptor(), reinterpret_cast<sockaddr*>(&reply_address_), &size),
-        "getsockname");
+  explicit Prober(const LocalEndpoint& endpoint)
+      : key_(endpoint.config.cluster_key),
+        socket_(endpoint.get_source_addresses(), kMaxDatagramBytes) {
+    for (std::size_t network = 0; network < kMaxNetworkCount; ++network) {
+      if (socket_.find_socket(network) == nullptr) continue;
+      auto* const address = reinterpret_cast<sockaddr*>(&reply_addresses_.at(network));
+      socklen_t size = sizeof(sockaddr_in);
+      check_system_call(::getsockname(socket_.get_descriptor(network), address, &size),
+                        "getsockname");
+    }
   }
 
   /// The round trip counts from `start_time`, by default from the send.
-  void send_probe(const sockaddr_in& address, std::size_t byte_count,
+  void send_probe(const ProbeTarget& target, std::size_t byte_count,
                   std::optional<LocalTime> start_time = {}) {
-    const std::string datagram =
-        seal_host_datagram(key_, LinkProbe{reply_address_, start_times_.size()}, byte_count);
+    const std::string datagram = seal_host_datagram(
+        key_, LinkProbe{reply_addresses_.at(target.network), start_times_.size()}, byte_count);
     start_times_.push_back(start_time.value_or(read_monotonic_clock()));
     round_trips_.emplace_back();
-    socket_.send_batch(address, datagram);
+    if (auto* socket = socket_.find_socket(target.network))
+      socket->send_batch(target.address, datagram);
   }
 
   /// The kernel timestamps each reply, so this sleep is not part of a round trip.
   void receive_replies_after(Duration delay) {
     std::this_thread::sleep_for(delay);
-    const auto handle_reply = [&](std::string_view datagram, LocalTime arrival) {
+    const auto handle_reply = [&](std::string_view datagram, LocalTime arrival, std::size_t) {
       const auto content = open_host_datagram(key_, datagram);
       const auto* reply = content ? std::get_if<LinkProbe>(&*content) : nullptr;
       if (reply == nullptr || reply->index >= start_times_.size()) return;
       round_trips_[reply->index] = arrival - start_times_[reply->index];
     };
-    for (bool has_more = true; has_more;) has_more = socket_.receive_datagrams(handle_reply);
+    for (bool has_more = true; has_more;)
+      has_more = socket_.receive_datagrams(handle_reply, kDistantFuture);
   }
 
   /// The round trip of each probe, in the order of sending; unset if it was lost.
@@ -81,39 +102,46 @@ class Prober {
 
  private:
   const ClusterKey& key_;
-  UdpSocket& socket_;
-  sockaddr_in reply_address_{};
+  RedundantSocket socket_;
+  std::array<sockaddr_in, kMaxNetworkCount> reply_addresses_{};
   std::vector<LocalTime> start_times_;
   std::vector<std::optional<Duration>> round_trips_;
 };
 
-/// The players of each surface of `endpoint`'s sink, indexed by slot and then by surface.
-std::array<std::vector<sockaddr_in>, kSlotCount> list_player_addresses(
-    const LocalEndpoint& endpoint, const HostTable& hosts) {
+/// The players of each surface of `endpoint`'s sink, on each network, indexed by slot.
+std::array<std::vector<ProbeTarget>, kSlotCount> list_player_targets(const LocalEndpoint& endpoint,
+                                                                     const HostTable& hosts) {
   const Rig& rig = endpoint.config.rig;
-  std::array<std::vector<sockaddr_in>, kSlotCount> addresses;
+  std::array<std::vector<ProbeTarget>, kSlotCount> targets;
   for (const NodeId player : rig.list_nodes(Role::kPlayer)) {
-    if (std::ranges::count(rig.list_sinks(rig.get_surface(player)), endpoint.node) > 0)
-      addresses.at(rig.get_slot(player)).push_back(endpoint.get_node_address(hosts, player));
+    if (std::ranges::count(rig.list_sinks(rig.get_surface(player)), endpoint.node) == 0) continue;
+    std::ranges::copy(list_targets(endpoint, endpoint.get_node_addresses(hosts, player)),
+                      std::back_inserter(targets.at(rig.get_slot(player))));
   }
-  return addresses;
+  return targets;
 }
 
 }  // namespace
 
-std::vector<LinkMeasurement> measure_links(const LocalEndpoint& endpoint, const HostTable& hosts,
-                                           UdpSocket& socket) {
+std::vector<LinkMeasurement> measure_links(const LocalEndpoint& endpoint, const HostTable& hosts) {
   std::vector<LinkMeasurement> links;
-  std::vector<sockaddr_in> addresses;
+  std::vector<ProbeTarget> urgent_targets;
+  std::vector<ProbeTarget> deferred_targets;
   for (const NodeId peer : list_peers(endpoint)) {
-    links.push_back({endpoint.config.get_node(peer).name, kRoundCount});
-    addresses.push_back(endpoint.get_node_address(hosts, peer));
+    const HostAddresses addresses = endpoint.get_node_addresses(hosts, peer);
+    for (const ProbeTarget& target : list_targets(endpoint, addresses)) {
+      links.push_back({.peer = endpoint.config.get_node(peer).name,
+                       .sent_count = kRoundCount,
+                       .network = target.network});
+      urgent_targets.push_back(target);
+      deferred_targets.push_back(
+          {target.network, get_deferred_addresses(addresses)[target.network]});
+    }
   }
-  Prober prober(endpoint.config.cluster_key, socket);
+  Prober prober(endpoint);
   for (std::size_t round = 0; round < kRoundCount; ++round) {
-    for (const sockaddr_in& address : addresses) {
-      prober.send_probe(round % 2 == 0 ? address : get_deferred_address(address),
-                        kMaxDatagramBytes);
+    for (const ProbeTarget& target : round % 2 == 0 ? urgent_targets : deferred_targets) {
+      prober.send_probe(target, kMaxDatagramBytes);
       prober.receive_replies_after(kProbeInterval);
     }
   }
@@ -133,17 +161,16 @@ std::vector<LinkMeasurement> measure_links(const LocalEndpoint& endpoint, const 
 }
 
 LoadedLinks measure_loaded_links(const LocalEndpoint& endpoint, const HostTable& hosts) {
-  const auto addresses = list_player_addresses(endpoint, hosts);
+  const auto targets = list_player_targets(endpoint, hosts);
   const Duration interval = endpoint.config.rig.frame_rate.get_period() / kLoadRoundsPerTick;
-  UdpSocket socket(endpoint.get_source_address(), kMaxDatagramBytes);
-  Prober prober(endpoint.config.cluster_key, socket);
+  Prober prober(endpoint);
   // Other programs must not delay a round, and it must not delay a voter or the sink.
   set_thread_priority(Priority::kPlayer);
   LocalTime due_time = read_monotonic_clock();
   for (std::int64_t round = 0; round < kLoadDuration / interval; ++round) {
     const LocalTime start_time = read_monotonic_clock();
-    for (const sockaddr_in& address : addresses.at(round % kSlotCount))
-      prober.send_probe(address, kLoadProbeBytes, start_time);
+    for (const ProbeTarget& target : targets.at(round % kSlotCount))
+      prober.send_probe(target, kLoadProbeBytes, start_time);
     // After a stall, the missed rounds must not follow at once.
     due_time = std::max(due_time + interval, start_time + (interval / 2));
     prober.receive_replies_after(due_time - read_monotonic_clock());
@@ -151,13 +178,13 @@ LoadedLinks measure_loaded_links(const LocalEndpoint& endpoint, const HostTable&
   set_thread_priority(Priority::kNormal);
   const auto round_trips = prober.wait_for_replies();
 
-  LoadedLinks links{.fan_out = std::ssize(addresses.front())};
-  const std::size_t player_count = addresses.front().size() * kSlotCount;
+  LoadedLinks links{.fan_out = std::ssize(targets.front())};
+  const std::size_t target_count = targets.front().size() + targets.back().size();
   std::vector<Duration> samples;
-  for (std::size_t player = 0; player < player_count; ++player) {
+  for (std::size_t target = 0; target < target_count; ++target) {
     const auto previous_count = samples.size();
     std::int64_t sent_count = 0;
-    for (auto index = player; index < round_trips.size(); index += player_count, ++sent_count) {
+    for (auto index = target; index < round_trips.size(); index += target_count, ++sent_count) {
       if (const auto& round_trip = round_trips[index]) samples.push_back(*round_trip);
     }
     if (samples.size() > previous_count) links.sent_count += sent_count;

@@ -11,6 +11,7 @@
 #include "system/address.h"
 #include "system/clock.h"
 #include "system/stop_wait.h"
+#include "system/tcp_connect.h"
 
 namespace cuelock {
 namespace {
@@ -79,13 +80,14 @@ Result<Reply> MaintenanceClient::send_request(const MaintenanceRequest& request,
   // A caller with a short timeout asks several hosts. Any other has no alternative to this one.
   const Duration lookup_timeout =
       connect_timeout_ < kMaintenanceConnectTimeout ? connect_timeout_ : kMaintenanceReplyTimeout;
-  const auto address =
-      resolve_rig_host(config_, endpoint_.host, endpoint_.cluster_port, lookup_timeout);
-  if (!address) return tl::unexpected(address.error());
+  const std::uint16_t port = endpoint_.cluster_port + kDeferredPortOffset;
+  const auto addresses = resolve_rig_host(config_, endpoint_, port, lookup_timeout);
+  if (!addresses) return tl::unexpected(addresses.error());
   try {
     const StopSignal stop;
-    Connection connection(bind_tcp_socket({.sin_family = AF_INET}), stop);
-    connection.connect_to(get_deferred_address(*address));
+    const auto make_socket = [](std::size_t) { return bind_tcp_socket({.sin_family = AF_INET}); };
+    Connection connection(connect_to_host(*addresses, make_socket, connect_timeout_, stop).socket,
+                          stop);
     SecureStream stream(std::move(connection), config_.maintenance_key, Connection::Side::kClient,
                         connect_timeout_);
     std::ignore = stream.receive_message(0);
@@ -94,8 +96,8 @@ Result<Reply> MaintenanceClient::send_request(const MaintenanceRequest& request,
       stream.set_timeout(kMaintenanceReplyTimeout);
     return receive(stream);
   } catch (const std::system_error& error) {
-    return make_error("{} at {}:{}: {}", endpoint_.name, endpoint_.host,
-                      endpoint_.cluster_port + kDeferredPortOffset, error.what());
+    return make_error("{} at {}:{}: {}", endpoint_.name, fmt::join(endpoint_.list_hosts(), ","),
+                      port, error.what());
   }
 }
 

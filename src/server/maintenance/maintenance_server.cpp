@@ -23,10 +23,14 @@ MaintenanceServer::MaintenanceServer(const LocalEndpoint& endpoint, Incarnation 
     : endpoint_(endpoint),
       incarnation_(incarnation),
       on_input_(std::move(on_input)),
-      announcer_(endpoint),
-      acceptor_(
-          "maintenance", get_deferred_address(endpoint.get_address()), [](in_addr) { return true; },
-          std::bind_front(&MaintenanceServer::serve_connection, this)) {}
+      announcer_(endpoint) {
+  for (const sockaddr_in& address : get_deferred_addresses(endpoint.addresses)) {
+    if (!is_resolved(address)) continue;
+    acceptors_.emplace_back(
+        "maintenance", address, [](in_addr) { return true; },
+        std::bind_front(&MaintenanceServer::serve_connection, this));
+  }
+}
 
 std::optional<HostAssignment> MaintenanceServer::take_proposal() {
   if (!has_proposal_) return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <list>
 
 #include "maintenance/host_announcer.h"
 #include "maintenance/messages.h"
@@ -50,7 +51,7 @@ class MaintenanceServer {
   std::mutex proposal_mutex_;
   HostAssignment proposal_;
   TraceExchange trace_exchange_;
-  ConnectionAcceptor acceptor_;
+  std::list<ConnectionAcceptor> acceptors_;
 };
 
 }  // namespace cuelock

@@ -19,7 +19,8 @@ BOOST_DESCRIBE_STRUCT(HostAssignment, (), (node, generation, spare))
 BOOST_DESCRIBE_STRUCT(MaintenanceRequest, (), (verb, endpoint, assignment))
 BOOST_DESCRIBE_STRUCT(EndpointState, (),
                       (node, incarnation, assignments, program_version, spare_names))
-BOOST_DESCRIBE_STRUCT(LinkMeasurement, (), (peer, sent_count, lost_count, min_round_trip_us))
+BOOST_DESCRIBE_STRUCT(LinkMeasurement, (),
+                      (peer, sent_count, lost_count, min_round_trip_us, network))
 BOOST_DESCRIBE_STRUCT(LoadedLinks, (), (sent_count, lost_count, fan_out, median_round_trip_us))
 BOOST_DESCRIBE_STRUCT(HostInspection, (),
                       (program_version, settings_hash, control_hash, token_hash,

@@ -64,6 +64,7 @@ struct LinkMeasurement {
   std::int64_t sent_count = 0;
   std::int64_t lost_count = 0;
   std::int64_t min_round_trip_us = 0;
+  std::size_t network = 0;
 };
 
 /// The links between a sink and its players, while they carry the packets of the heaviest show.

@@ -40,6 +40,8 @@ struct ScenarioOutcome {
 BenchmarkOptions apply_scenario(const Scenario& scenario, BenchmarkOptions options) {
   if (!options.keep_directory.empty()) options.keep_directory /= scenario.name;
   options.recovery = scenario.recovery;
+  options.cluster.network_count =
+      std::max(options.cluster.network_count, scenario.min_network_count);
   options.duration_seconds = options.duration_seconds.value_or(scenario.duration_seconds);
   options.cue_rate = options.cue_rate.value_or(scenario.cue_rate);
   return options;

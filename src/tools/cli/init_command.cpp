@@ -77,6 +77,8 @@ void add_init_command(CLI::App& program) {
       ->capture_default_str();
   command.add_option("--spares", options.spare_count, "Idle processes for `cuelock replace`")
       ->capture_default_str();
+  command.add_option("--networks", options.network_count, "Addresses of each node: 1 or 2")
+      ->capture_default_str();
   command.add_option("--assets", options.asset_count, "Sample assets")->capture_default_str();
   command.add_option("--media-bytes", options.media_bytes,
                      "Total size of the assets; each has at least 600 frames of 4,096 bytes");

@@ -1,4 +1,7 @@
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <boost/json/value_from.hpp>
 #include <memory>
 
 #include "api/surface_json.h"
@@ -20,6 +23,7 @@ void print_nodes_json(const ClusterConfig& config) {
     boost::json::object object{{"name", node.name},
                                {"role", get_role_name(node.role)},
                                {"host", node.host},
+                               {"hosts", boost::json::value_from(node.list_hosts())},
                                {"cluster_port", node.cluster_port},
                                {"data_directory", node.data_directory.string()}};
     if (node.role == Role::kPlayer) {
@@ -28,6 +32,7 @@ void print_nodes_json(const ClusterConfig& config) {
     } else {
       object["marker_path"] = node.marker_path.string();
       object["http_url"] = node.get_http_url();
+      object["http_urls"] = boost::json::value_from(node.list_http_urls());
     }
     object["rack"] = node.rack.empty() ? boost::json::value() : boost::json::value(node.rack);
     if (node.role == Role::kSink) {
@@ -43,12 +48,16 @@ void print_nodes_json(const ClusterConfig& config) {
   print_json(nodes);
 }
 
+std::string format_node_hosts(const NodeConfig& node) {
+  return fmt::to_string(fmt::join(node.list_hosts(), ","));
+}
+
 void print_nodes_table(const ClusterConfig& config) {
   std::size_t name_width = 0;
   std::size_t host_width = 0;
   for (const NodeConfig& node : config.nodes) {
     name_width = std::max(name_width, node.name.size());
-    host_width = std::max(host_width, node.host.size());
+    host_width = std::max(host_width, format_node_hosts(node).size());
   }
   const auto print_row = [&](std::string_view name, std::string_view role, std::string_view host,
                              std::string_view url) {
@@ -56,12 +65,12 @@ void print_nodes_table(const ClusterConfig& config) {
   };
   print_row("NAME", "ROLE", "HOST", "HTTP");
   for (const NodeConfig& node : config.nodes) {
-    print_row(node.name, get_role_name(node.role), node.host,
+    print_row(node.name, get_role_name(node.role), format_node_hosts(node),
               node.role == Role::kPlayer ? "-" : node.get_http_url());
   }
   for (const NodeConfig& spare : config.spares) {
     const auto node = config.hosts.find_node(spare.name);
-    fmt::print("Spare {} at {} {}.\n", spare.name, spare.host,
+    fmt::print("Spare {} at {} {}.\n", spare.name, format_node_hosts(spare),
                node ? "runs " + config.get_node(*node).name : "is idle");
   }
 }

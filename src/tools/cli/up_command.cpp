@@ -50,10 +50,10 @@ Result<std::vector<NodeId>> list_directory_nodes(const ClusterConfig& config,
   for (const NodeConfig& endpoint : list_endpoints(config)) {
     if (has_units && units->find(fmt::format("@{}.service", endpoint.name)) == std::string::npos)
       continue;
-    const auto address = resolver.wait_for_host(endpoint.host);
-    if (!address) print_error(fmt::format("{}: {}", endpoint.name, address.error().message));
+    const auto is_local = resolver.is_local_endpoint(endpoint);
+    if (!is_local) print_error(fmt::format("{}: {}", endpoint.name, is_local.error().message));
     // A node waits for its own name.
-    if (address ? is_local_address(*address) : has_units) nodes.push_back(endpoint.id);
+    if (is_local.value_or(has_units)) nodes.push_back(endpoint.id);
   }
   if (!nodes.empty()) return nodes;
   return make_error("no node in {} has a host that is an address of this machine",

@@ -550,8 +550,8 @@ Result<HttpResponse> ClusterClient::call_node(NodeId node, std::string_view path
   const auto timeout = body && !config_.rig.is_sink(node) ? kPostTimeout : kGetTimeout;
   // Another voter can replace one whose name is slow, but the sink may be the only node left.
   const auto lookup_timeout = config_.rig.is_sink(node) ? kSinkLookupTimeout : timeout;
-  HttpCall call{server.host,
-                resolve_rig_host(config_, server.host, server.http_port, lookup_timeout, stop),
+  HttpCall call{server.list_hosts(),
+                resolve_rig_host(config_, server, server.http_port, lookup_timeout, stop),
                 path,
                 config_.operator_token,
                 std::move(body),
@@ -566,9 +566,8 @@ Result<HttpResponse> ClusterClient::call_node(NodeId node, std::string_view path
   // A POST to a voter may have run, which a refusal by the successor would hide from the caller.
   const bool is_repeatable = !call.body || config_.rig.is_sink(node);
   if (successor.id == server.id || !is_repeatable) return response;
-  call.host = successor.host;
-  call.address =
-      resolve_rig_host(config_, successor.host, successor.http_port, lookup_timeout, stop);
+  call.hosts = successor.list_hosts();
+  call.addresses = resolve_rig_host(config_, successor, successor.http_port, lookup_timeout, stop);
   return send_http_request(call);
 }
 

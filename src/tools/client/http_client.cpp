@@ -1,5 +1,7 @@
 #include "client/http_client.h"
 
+#include <fmt/format.h>
+
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
@@ -8,7 +10,9 @@
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
 
-#include "system/tcp_endpoint.h"
+#include "system/clock.h"
+#include "system/socket.h"
+#include "system/tcp_connect.h"
 
 namespace cuelock {
 
@@ -35,14 +39,6 @@ http::request<http::string_body> make_request(const HttpCall& call, const std::s
 
 /// One request and its response.
 struct Exchange {
-  /// A completion handler that records an error, or else calls `start_next_step`.
-  auto make_handler(auto start_next_step) {
-    return [this, start_next_step](error_code error) {
-      if (!error) return start_next_step();
-      outcome = error;
-    };
-  }
-
   void send_request(auto& stream) {
     // A failed write also fails the read, unless the server has already sent a refusal.
     http::async_write(stream, request, [](error_code, std::size_t) {});
@@ -61,35 +57,55 @@ struct Exchange {
   boost::asio::io_context context;
 };
 
+/// Only the connection is attempted on both networks, so the request is sent once.
+Result<ConnectedSocket> connect_to_server(const HttpCall& call,
+                                          const HostAddresses& addresses) try {
+  const StopSignal stop;
+  const std::stop_callback cancellation(call.stop, [&] { stop.request_stop(); });
+  return connect_to_host(
+      addresses, [](std::size_t) { return open_socket(SOCK_STREAM); }, call.timeout, stop);
+} catch (const std::system_error& error) {
+  return make_error("no response from {}:{}: {}", fmt::join(call.hosts, ","),
+                    ntohs(std::ranges::find_if(addresses, is_resolved)->sin_port),
+                    error.code().message());
+}
+
 }  // namespace
 
 Result<HttpResponse> send_http_request(const HttpCall& call) {
-  if (!call.address) return tl::unexpected(call.address.error());
-  const auto endpoint = to_tcp_endpoint(*call.address);
-  const auto authority = fmt::format("{}:{}", call.host, endpoint.port());
-  Exchange exchange{make_request(call, authority)};
-  tcp::socket socket(exchange.context, tcp::v4());
-  socket.set_option(tcp::no_delay(true));
-
-  std::optional<ssl::stream<tcp::socket&>> tls_stream;
+  if (!call.addresses) return tl::unexpected(call.addresses.error());
+  std::optional<ssl::context> tls_context;
   if (call.tls_authority) {
-    ssl::context tls_context(ssl::context::tls_client);
     error_code error;
-    tls_context.load_verify_file(*call.tls_authority, error);
+    tls_context.emplace(ssl::context::tls_client).load_verify_file(*call.tls_authority, error);
     if (error)
       return make_error("cannot read a certificate from tls.authority {}",
                         call.tls_authority->string());
-    tls_stream.emplace(socket, tls_context);
-    tls_stream->set_verify_mode(ssl::verify_peer);
-    tls_stream->set_verify_callback(ssl::host_name_verification(call.host));
   }
-  socket.async_connect(endpoint, exchange.make_handler([&] {
-    if (!tls_stream) return exchange.send_request(socket);
-    tls_stream->async_handshake(ssl::stream_base::client,
-                                exchange.make_handler([&] { exchange.send_request(*tls_stream); }));
-  }));
+  const LocalTime deadline = read_monotonic_clock() + call.timeout;
+  auto connection = connect_to_server(call, *call.addresses);
+  if (!connection) return tl::unexpected(connection.error());
+  const std::string& host = call.hosts.at(connection->network);
+  const auto authority =
+      fmt::format("{}:{}", host, ntohs(call.addresses->at(connection->network).sin_port));
+  Exchange exchange{make_request(call, authority)};
+  tcp::socket socket(exchange.context, tcp::v4(), connection->socket.release());
+  socket.set_option(tcp::no_delay(true));
+
+  std::optional<ssl::stream<tcp::socket&>> tls_stream;
+  if (tls_context) {
+    tls_stream.emplace(socket, *tls_context);
+    tls_stream->set_verify_mode(ssl::verify_peer);
+    tls_stream->set_verify_callback(ssl::host_name_verification(host));
+    tls_stream->async_handshake(ssl::stream_base::client, [&](error_code error) {
+      if (!error) return exchange.send_request(*tls_stream);
+      exchange.outcome = error;
+    });
+  } else {
+    exchange.send_request(socket);
+  }
   const std::stop_callback cancellation(call.stop, [&] { exchange.context.stop(); });
-  exchange.context.run_for(call.timeout);
+  exchange.context.run_for(deadline - read_monotonic_clock());
   if (exchange.outcome)
     return make_error("no response from {}: {}", authority, exchange.outcome.message());
   return HttpResponse{exchange.parser.get().result_int(), std::move(exchange.parser.get().body())};

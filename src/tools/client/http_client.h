@@ -1,7 +1,5 @@
 #pragma once
 
-#include <netinet/in.h>
-
 #include <filesystem>
 #include <optional>
 #include <stop_token>
@@ -11,13 +9,15 @@
 #include "api/http_response.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "system/address.h"
 
 namespace cuelock {
 
 struct HttpCall {
-  std::string host;
-  /// That of `host`. An error is the result of the call.
-  Result<sockaddr_in> address;
+  /// One per network.
+  std::vector<std::string> hosts;
+  /// Those of `hosts`. An error is the result of the call.
+  Result<HostAddresses> addresses;
   std::string_view path;
   std::string_view token;
   /// The method is POST with a body and GET without.

@@ -147,9 +147,13 @@ Result<> check_tls_files(const ClusterConfig& config, NodeId endpoint, Duration 
   const auto inspection = MaintenanceClient(config, endpoint).inspect_tls();
   if (!inspection) return tl::unexpected(inspection.error());
   if (!inspection->error.empty()) return make_error("{}", inspection->error);
-  return verify_certificate_chain(inspection->certificate_chain, config.tls.value().authority,
-                                  get_endpoint(config, endpoint).host,
-                                  std::chrono::system_clock::now() + time_ahead);
+  for (const std::string& host : get_endpoint(config, endpoint).list_hosts()) {
+    auto result =
+        verify_certificate_chain(inspection->certificate_chain, config.tls.value().authority, host,
+                                 std::chrono::system_clock::now() + time_ahead);
+    if (!result) return result;
+  }
+  return {};
 }
 
 }  // namespace cuelock

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "deploy/preflight.h"
@@ -27,12 +28,23 @@ constexpr std::size_t kMaxListedPeerCount = 4;
 /// Neighbour table entries for consoles, desks and routers.
 constexpr std::int64_t kExtraNeighbourCount = 128;
 
+/// Whether the host has peers on `network`, of which none has answered there.
+bool is_network_down(const HostInspection& inspection, std::size_t network) {
+  auto links = inspection.links |
+               std::views::filter([&](const auto& link) { return link.network == network; });
+  return !links.empty() && std::ranges::all_of(links, [](const LinkMeasurement& link) {
+    return link.lost_count == link.sent_count;
+  });
+}
+
 /// Judges the inspection of one endpoint.
 struct HostRules {
   const ClusterConfig& config;
   const RigObservation& observation;
   const NodeConfig& endpoint;
+  /// A host with two addresses counts twice.
   std::int64_t host_count;
+  bool has_second_network;
   std::vector<PreflightFinding>& findings;
   const std::optional<NodeId> node = find_assigned_node(config, config.hosts, endpoint.id);
 
@@ -64,7 +76,7 @@ struct HostRules {
       evaluate_installation(*inspection);
       evaluate_timing(*inspection);
       evaluate_network_limits(*inspection);
-      evaluate_links(*inspection);
+      evaluate_networks(*inspection);
       evaluate_storage(*inspection);
     }
   }
@@ -142,14 +154,41 @@ struct HostRules {
     }
   }
 
-  void evaluate_links(const HostInspection& inspection) const {
-    std::vector<std::string> problems;
-    for (const auto& [peer, sent_count, lost_count, round_trip_us] : inspection.links) {
-      // A host that does not answer has a finding of its own.
-      const auto id = config.find_node(peer);
-      if (!id || !observation.inspections.at(
-                     config.get_endpoint_index(get_assigned_endpoint(config, config.hosts, *id))))
+  void evaluate_networks(const HostInspection& inspection) const {
+    if (endpoint.second_host.empty()) {
+      if (has_second_network) {
+        add_finding(kLinks, "has no address on network 2",
+                    "Connect it, and give it a second_address in the rig file.",
+                    Severity::kWarning);
+      }
+      return evaluate_links(inspection, 0);
+    }
+    for (std::size_t network = 0; network < kMaxNetworkCount; ++network) {
+      if (!is_network_down(inspection, network)) {
+        evaluate_links(inspection, network);
         continue;
+      }
+      add_finding(kLinks,
+                  fmt::format("reaches no host on network {}, from {}", network + 1,
+                              endpoint.list_hosts().at(network)),
+                  "Check that interface, its cable and its switch.");
+    }
+  }
+
+  void evaluate_links(const HostInspection& inspection, std::size_t network) const {
+    std::vector<std::string> problems;
+    for (const auto& [name, sent_count, lost_count, round_trip_us, link_network] :
+         inspection.links) {
+      const auto id = config.find_node(name);
+      if (!id || link_network != network) continue;
+      // A host that does not answer, or has lost this network, has a finding of its own.
+      const auto& peer_inspection = observation.inspections.at(
+          config.get_endpoint_index(get_assigned_endpoint(config, config.hosts, *id)));
+      if (!peer_inspection ||
+          (!config.get_node(*id).second_host.empty() && is_network_down(*peer_inspection, network)))
+        continue;
+      const auto peer =
+          has_second_network ? fmt::format("{} on network {}", name, network + 1) : name;
       if (lost_count > 0) {
         problems.push_back(fmt::format("lost {} of {} probes to {}", lost_count, sent_count, peer));
       } else if (round_trip_us > kMaxRoundTripUs) {
@@ -215,12 +254,17 @@ std::vector<PreflightFinding> evaluate_rig(const ClusterConfig& config,
                                            const RigObservation& observation) {
   std::vector<PreflightFinding> findings;
   const auto endpoints = list_endpoints(config);
-  std::set<std::string_view> hosts;
+  std::set<std::string> hosts;
+  bool has_second_network = false;
   for (const NodeConfig& endpoint : endpoints) {
-    if (!endpoint.host.starts_with("127.")) hosts.insert(endpoint.host);
+    for (const std::string& host : endpoint.list_hosts()) {
+      if (!host.starts_with("127.")) hosts.insert(host);
+    }
+    has_second_network = has_second_network || !endpoint.second_host.empty();
   }
   for (const NodeConfig& endpoint : endpoints) {
-    HostRules{config, observation, endpoint, std::ssize(hosts), findings}.evaluate_endpoint();
+    HostRules{config, observation, endpoint, std::ssize(hosts), has_second_network, findings}
+        .evaluate_endpoint();
   }
   std::ranges::move(evaluate_cluster_status(config.rig, observation), std::back_inserter(findings));
   if (observation.console_groups) {

@@ -11,8 +11,9 @@ namespace {
 constexpr auto kAdvisoryAlarms = std::to_array<std::string_view>(
     {"voter_unhealthy", "no_standby", "content_differs", "media_damaged", "frame_log_failing",
      "cue_log_failing", "go_refused"});
-constexpr auto kOutageAlarms = std::to_array<std::string_view>(
-    {"no_quorum", "sink_unreachable", "sink_not_presenting", "surface_dark", "media_missing"});
+constexpr auto kOutageAlarms =
+    std::to_array<std::string_view>({"no_quorum", "sink_unreachable", "sink_not_presenting",
+                                     "surface_dark", "media_missing", "network_down"});
 
 void evaluate_verification(const Rig& rig, const PlayerMedia& media,
                            std::vector<PreflightFinding>& findings) {

@@ -69,11 +69,15 @@ Result<> check_successor(const ClusterConfig& config, NodeId node, NodeId endpoi
                       config.get_node(node).name, get_endpoint(config, endpoint).name, problem);
   };
   if (!inspection.disk_error.empty()) return refuse("cannot write: " + inspection.disk_error);
-  for (const LinkMeasurement& link : inspection.links) {
-    const auto peer = config.find_node(link.peer);
+  // An answer on either network suffices.
+  std::map<std::string, std::int64_t> answer_counts;
+  for (const LinkMeasurement& link : inspection.links)
+    answer_counts[link.peer] += link.sent_count - link.lost_count;
+  for (const auto& [name, answer_count] : answer_counts) {
+    const auto peer = config.find_node(name);
     if (peer && peer != node && config.rig.get_role(*peer) == Role::kVoter &&
-        healthy_voters[peer->value] && link.lost_count == link.sent_count)
-      return refuse("exchanges no datagrams with " + link.peer);
+        healthy_voters[peer->value] && answer_count == 0)
+      return refuse("exchanges no datagrams with " + name);
   }
   return {};
 }

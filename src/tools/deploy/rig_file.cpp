@@ -75,12 +75,17 @@ class RigReader {
     for (const std::string& name : hosts.list_names(kMaxHostCount)) {
       if (name == kOperatorDirectoryName) hosts.reject_key(name, "is a reserved name");
       const TableReader table = hosts.get_table(name);
-      table.reject_unknown_keys({"address", "rack"});
+      table.reject_unknown_keys({"address", "second_address", "rack"});
       RigHost& host = plan_.hosts[name];
-      host.address = boost::to_lower_copy(boost::trim_copy(table.get_string("address")));
+      const auto read_address = [&](std::string_view key) {
+        auto address = boost::to_lower_copy(boost::trim_copy(table.get_string(key)));
+        check_host_address(table, key, address);
+        if (!addresses.insert(address).second) table.reject_key(key, "is a duplicate");
+        return address;
+      };
+      host.address = read_address("address");
+      if (table.contains("second_address")) host.second_address = read_address("second_address");
       host.rack = boost::to_lower_copy(boost::trim_copy(table.get_text("rack")));
-      check_host_address(table, "address", host.address);
-      if (!addresses.insert(host.address).second) table.reject_key("address", "is a duplicate");
     }
   }
 
@@ -97,6 +102,7 @@ class RigReader {
                     Role role) {
     const auto offset = kPortStride * std::ssize(host.endpoints);
     toml::table table{{"host", host.address}, {"cluster_port", kDefaultClusterPort + offset}};
+    if (!host.second_address.empty()) table.insert("second_host", host.second_address);
     if (role != Role::kPlayer) table.insert("http_port", kDefaultHttpPort + offset);
     if (role == Role::kVoter) table.insert("osc_port", kDefaultOscPort + offset);
     cluster_[table_name].as_table()->insert(name, std::move(table));

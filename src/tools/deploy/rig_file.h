@@ -17,6 +17,8 @@ inline constexpr std::string_view kOperatorMediaDirectoryName = "media";
 
 struct RigHost {
   std::string address;
+  /// On the second network, or empty.
+  std::string second_address;
   /// In lower case.
   std::string rack;
   /// The names of its nodes and spares.

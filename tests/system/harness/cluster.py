@@ -40,8 +40,12 @@ def run_cuelock(*arguments, expected_status=0, stdin_text=""):
 
 
 class Cluster:
+    # Further options of `cuelock init`.
+    INIT_OPTIONS = ()
+
     def __init__(self, directory, surface_count, voter_count=5, frame_rate="60", spare_count=0):
         options = ["--surfaces", surface_count, "--voters", voter_count, "--frame-rate", frame_rate]
+        options += self.INIT_OPTIONS
         run_cuelock("init", directory, "--assets", 4, "--spares", spare_count, *options)
         self.directory = directory
         nodes = json.loads(run_cuelock("nodes", directory, "--json").stdout)

@@ -70,6 +70,19 @@ TEST_F(ClusterConfigTest, ReadsValuesAndAppliesDefaults) {
   EXPECT_EQ(config.nodes.at(3).media_directory, directory / "media/wall-b");
 }
 
+TEST_F(ClusterConfigTest, ReadsASecondHostThatIsOnNoOtherNetwork) {
+  const auto add_second_host = [&](std::string_view host) {
+    return load_edited("http_port", fmt::format("second_host = {:?}\nhttp_port", host));
+  };
+  const ClusterConfig config = add_second_host("127.1.0.1").value();
+  EXPECT_THAT(config.nodes.at(0).list_http_urls(),
+              testing::ElementsAre("http://127.0.0.1:8080", "http://127.1.0.1:8080"));
+  EXPECT_THAT(config.nodes.at(1).list_hosts(), testing::ElementsAre("localhost"));
+  EXPECT_THAT(get_error(add_second_host("127.1")), HasSubstr("7: nodes.voter-0.second_host is"));
+  EXPECT_THAT(get_error(add_second_host("127.0.0.1")), HasSubstr("which is also a host"));
+  EXPECT_THAT(get_error(add_second_host("127.0.0.3")), HasSubstr("which is also a second_host"));
+}
+
 TEST_F(ClusterConfigTest, AcceptsAFrameRateWithoutQuotes) {
   EXPECT_EQ(load_edited("\"50\"", "25").value().rig.frame_rate, (FrameRate{25, 1}));
   EXPECT_EQ(load_edited("\"50\"", "59.94").value().rig.frame_rate, (FrameRate{60000, 1001}));

@@ -97,6 +97,23 @@ TEST_F(Preflight, DeadHostIsNotAlsoReportedByItsPeers) {
   EXPECT_THAT(list_findings(), testing::ElementsAre(kHosts));
 }
 
+TEST_F(Preflight, NamesOnlyTheHostsThatLackTheSecondNetwork) {
+  for (NodeConfig& node : config_.nodes) node.second_host = node.id == kOnAir ? "" : node.name;
+  for (auto& inspection : inspections_) {
+    inspection->settings_hash = hash_settings(config_);
+    inspection->links.push_back({"sink", 16, 16, 0, 1});
+    if (&inspection != &inspections_[kSink.value])
+      inspection->links.push_back({"voter-0", 16, 0, 150, 1});
+  }
+  const auto findings = evaluate_observations();
+  ASSERT_EQ(findings.size(), 2);
+  EXPECT_EQ(findings[0].subject + " " + findings[0].problem,
+            "sink reaches no host on network 2, from sink");
+  EXPECT_EQ(findings[0].severity, Severity::kFailure);
+  EXPECT_EQ(findings[1].subject + " " + findings[1].problem, "wall-a has no address on network 2");
+  EXPECT_EQ(findings[1].severity, Severity::kWarning);
+}
+
 TEST_F(Preflight, JudgesVerificationAndRedundancy) {
   status_.players = {{kOnAir, {.phase = MediaPhase::kVerifying}}};
   status_.redundant = false;

@@ -22,7 +22,8 @@ class FakeEndpoint {
   FakeEndpoint(const ClusterConfig& config, NodeId endpoint,
                const std::optional<std::string>& program_version)
       : acceptor_(
-            "fake", get_deferred_address(EndpointResolver(config).get_address(endpoint)),
+            "fake",
+            get_deferred_addresses(EndpointResolver(config).get_addresses(endpoint)).front(),
             [](in_addr) { return true; },
             [this, &config, program_version](Connection connection, const StopSignal&, auto&) {
               SecureStream stream(std::move(connection), config.maintenance_key,

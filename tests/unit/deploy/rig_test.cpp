@@ -72,6 +72,15 @@ TEST_F(RigFile, GivesEachHostItsPortsAndOnlyItsSecrets) {
   EXPECT_THAT(list_exposed_secrets(voter), ElementsAre(HasSubstr("cluster.key")));
 }
 
+TEST_F(RigFile, GivesASecondAddressToEveryProcessOfItsHost) {
+  ASSERT_TRUE(generate_edited("rack = \"left\"", "second_address = '198.51.100.1', rack = 'left'"));
+  for (const auto* name : {"voter-0", "wall-a"}) {
+    EXPECT_THAT(find_endpoint(load_host("operator"), name)->list_hosts(),
+                ElementsAre("192.0.2.1", "198.51.100.1"));
+  }
+  EXPECT_THAT(find_endpoint(load_host("a"), "sink")->list_hosts(), ElementsAre("192.0.2.3"));
+}
+
 TEST_F(RigFile, NamesTheLineOfEachErrorAndWritesNothing) {
   const std::vector<std::array<std::string, 3>> cases{
       {"version = 1", "version = 2", ":1: version is 2"},
@@ -83,6 +92,8 @@ TEST_F(RigFile, NamesTheLineOfEachErrorAndWritesNothing) {
       {R"(["s", "s"])", "[]", ":14: hosts.s runs nothing"},
       {R"(["wall"])", R"(["floor"])", ":5: groups[0].surfaces is invalid"},
       {"192.0.2.2", "192.0.2.1", ":11: hosts.b.address is a duplicate"},
+      {"rack = 3", "rack = 3, second_address = '192.0.2.1'",
+       ":12: hosts.c.second_address is a dup"},
       {"192.0.2.2", "0.0.0.0", ":11: hosts.b.address is \"0.0.0.0\""},
       {"\ns = {", "\n'../s' = {", ":14: hosts.../s is"},
       {"lead_frames = 4", "lead_frames = 0", ":8: lead_frames is 0"},

@@ -95,8 +95,8 @@ class HttpServerTest : public testing::Test {
   HttpServerOptions options{.host = "127.0.0.1",
                             .operator_token = "operator",
                             .viewer_token = "viewer",
-                            .node_urls = {{"voter-0", Role::kVoter, "http://FOH:80"},
-                                          {"sink", Role::kSink, "http://127.0.0.1:7811"}}};
+                            .node_urls = {{"voter-0", Role::kVoter, {"http://FOH:80"}},
+                                          {"sink", Role::kSink, {"http://127.0.0.1:7811"}}}};
   std::optional<TestServer> server;
 };
 

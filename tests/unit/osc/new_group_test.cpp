@@ -17,13 +17,14 @@ using testing::HasSubstr;
 class NewGroupTest : public testing::Test {
  protected:
   void send_message(const std::string& address, std::vector<OscArgument> arguments = {}) {
-    const auto& socket = context_.listen_for_datagrams({}, [](const auto&, const auto&) {});
+    const auto& socket =
+        *context_.listen_for_datagrams({}, [](const auto&, const auto&) {}).front();
     sockaddr_in bound{};
     socklen_t size = sizeof(bound);
     ASSERT_EQ(::getsockname(socket.get_descriptor(), reinterpret_cast<sockaddr*>(&bound), &size),
               0);
     client_.send_bytes(encode_osc_message({address, std::move(arguments)}),
-                       {context_.get_address(), ntohs(bound.sin_port)});
+                       {context_.get_addresses().front(), ntohs(bound.sin_port)});
   }
 
   ControlInput wait_for_input() {
@@ -55,9 +56,9 @@ class NewGroupTest : public testing::Test {
   const ControlConfig config_;
   bool has_input_ = false;
   ControlHub hub_{rig_, NodeId(0), {.on_input = [this] { has_input_ = true; }}};
-  AdapterContext context_{hub_, config_, "127.0.0.1"};
+  AdapterContext context_{hub_, config_, {"127.0.0.1"}};
   OscServer server_{context_, 0};
-  Socket client_{SOCK_DGRAM, {context_.get_address(), 0}};
+  Socket client_{SOCK_DGRAM, {context_.get_addresses().front(), 0}};
 };
 
 TEST_F(NewGroupTest, CommandsRunInOrderOnceTheVoterHasTheShow) {

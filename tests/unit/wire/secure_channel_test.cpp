@@ -57,8 +57,33 @@ TEST_F(SecureChannelTest, AcceptsReorderedDatagramsOnce) {
   EXPECT_EQ(first.size(), kMaxDatagramBytes);
   EXPECT_EQ(receiver.open_datagram(second).message, "two");
   EXPECT_EQ(receiver.open_datagram(first).message, "one");
-  EXPECT_EQ(receiver.open_datagram(first).disposition, kConsumed);
-  EXPECT_EQ(receiver.open_datagram(second).disposition, kConsumed);
+  EXPECT_EQ(receiver.open_datagram(first).disposition, kDuplicate);
+  EXPECT_EQ(receiver.open_datagram(second).disposition, kDuplicate);
+}
+
+TEST_F(SecureChannelTest, DeliversOnceFromALossyNetworkAndOneThatLagsBy1000Datagrams) {
+  constexpr std::size_t kLagCount = 1000;
+  std::multiset<std::string> expected;
+  std::vector<std::string> sealed;
+  std::vector<std::string> arrivals;
+  for (std::size_t index = 0; index < 5 * kLagCount; ++index) {
+    if (index < 4 * kLagCount) {
+      sealed.push_back(seal_message(*expected.insert(std::to_string(index))));
+      if (random() % 5 != 0) arrivals.push_back(sealed.back());
+    }
+    if (index >= kLagCount) arrivals.push_back(sealed[index - kLagCount]);
+  }
+  EXPECT_EQ(open_datagrams(arrivals), expected);
+}
+
+TEST_F(SecureChannelTest, DamagedCopyDoesNotSuppressTheIntactOne) {
+  EXPECT_EQ(receiver.open_datagram(seal_message("one")).message, "one");
+  const auto datagram = seal_message("two");
+  auto damaged = datagram;
+  ++damaged.back();
+  EXPECT_EQ(receiver.open_datagram(damaged).disposition, kUnauthenticated);
+  EXPECT_EQ(receiver.open_datagram(datagram).message, "two");
+  EXPECT_EQ(receiver.open_datagram(damaged).disposition, kDuplicate);
 }
 
 TEST_F(SecureChannelTest, RejectsAReplayAfterTheReceiverRestarts) {

@@ -71,24 +71,29 @@ NetworkCut::NetworkCut(const ClusterConfig& config, VoterSet voters, CutDirectio
   std::vector<std::string> other_hosts;
   for (const auto& node : config.nodes) {
     const bool is_cut = node.role == Role::kVoter && voters.test(node.id.value);
-    (is_cut ? cut_hosts : other_hosts).push_back(node.host);
+    std::ranges::move(node.list_hosts(), std::back_inserter(is_cut ? cut_hosts : other_hosts));
   }
-  // A drop on input gives the sender no error, as on a real network.
-  rules_ = fmt::format(R"(table ip cut {{
-    chain input {{
-      type filter hook input priority raw
-      ip saddr {{ {0} }} ip daddr {{ {1} }} {2}
-      ip daddr {{ {0} }} ip saddr {{ {1} }} {3}
-    }}
-  }}
-)",
-                       fmt::join(cut_hosts, ","), fmt::join(other_hosts, ","),
-                       direction == CutDirection::kIncoming ? "accept" : "drop",
-                       direction == CutDirection::kOutgoing ? "accept" : "drop");
+  rules_ = fmt::format(
+      "ip saddr {{ {0} }} ip daddr {{ {1} }} {2}\n"
+      "ip daddr {{ {0} }} ip saddr {{ {1} }} {3}",
+      fmt::join(cut_hosts, ","), fmt::join(other_hosts, ","),
+      direction == CutDirection::kIncoming ? "accept" : "drop",
+      direction == CutDirection::kOutgoing ? "accept" : "drop");
+}
+
+NetworkCut::NetworkCut(const ClusterConfig& config, std::size_t network) : nft_input_(start_nft()) {
+  std::vector<std::string> hosts;
+  for (const auto& node : config.nodes) hosts.push_back(node.list_hosts().at(network));
+  rules_ = fmt::format("ip saddr {{ {0} }} drop\nip daddr {{ {0} }} drop", fmt::join(hosts, ","));
 }
 
 void NetworkCut::start_cut() {
-  run_nft_script(std::move(nft_input_), rules_);
+  // A drop on input gives the sender no error, as on a real network.
+  run_nft_script(
+      std::move(nft_input_),
+      fmt::format(
+          "table ip cut {{\nchain input {{\ntype filter hook input priority raw\n{}\n}}\n}}\n",
+          rules_));
 }
 
 void NetworkCut::end_cut() {

@@ -22,6 +22,8 @@ class NetworkCut {
   /// Starts nft with the priority of the calling thread, so that `start_cut` need not wait for it.
   NetworkCut(const ClusterConfig& config, VoterSet voters,
              CutDirection direction = CutDirection::kBoth);
+  /// Instead drops every packet of one of two networks, also those of clients.
+  NetworkCut(const ClusterConfig& config, std::size_t network);
 
   /// Both return when the change is in effect, and throw std::runtime_error if nft fails.
   void start_cut();

@@ -68,7 +68,7 @@ struct Console::Exchange {
   http::response<http::string_body> response;
 };
 
-Console::Console(const ClusterConfig& config, std::size_t index)
+Console::Console(const ClusterConfig& config, std::size_t index, std::size_t network)
     : config_(config),
       names_(config.rig),
       name_(get_console_name(index)),
@@ -76,7 +76,8 @@ Console::Console(const ClusterConfig& config, std::size_t index)
       current_voter_(index % config.rig.voter_count) {
   for (const auto voter : config.rig.list_nodes(Role::kVoter)) {
     const auto& node = config.get_node(voter);
-    endpoints_.push_back(unwrap_result(resolve_endpoint(node.host, node.http_port)));
+    const auto host = network == 0 ? node.host : node.list_hosts().back();
+    endpoints_.push_back(unwrap_result(resolve_endpoint(host, node.http_port)));
   }
   thread_result_ = std::async(std::launch::async, [this] {
     set_thread_priority(Priority::kLoadGenerator);

@@ -25,7 +25,8 @@ class Console {
   struct Exchange;
   using ExchangePointer = std::shared_ptr<Exchange>;
 
-  Console(const ClusterConfig& config, std::size_t index);
+  /// It uses the last network of a voter that lacks `network`.
+  Console(const ClusterConfig& config, std::size_t index, std::size_t network = 0);
   ~Console();
 
   void open_connections(std::size_t connection_count, NodeId voter);

@@ -11,11 +11,12 @@ namespace {
 /// Real processes draw 64 random bits.
 constexpr Incarnation kIncarnation(1);
 
-std::vector<sockaddr_in> resolve_nodes(const ClusterConfig& config) {
-  std::vector<sockaddr_in> addresses;
-  addresses.reserve(config.nodes.size());
+std::vector<HostAddresses> resolve_nodes(const ClusterConfig& config) {
+  std::vector<HostAddresses> addresses;
   for (const auto& node : config.nodes) {
-    addresses.push_back(unwrap_result(resolve_address(node.host, node.cluster_port)));
+    auto& node_addresses = addresses.emplace_back();
+    for (const auto& host : node.list_hosts())
+      node_addresses.push_back(unwrap_result(resolve_address(host, node.cluster_port)));
   }
   return addresses;
 }

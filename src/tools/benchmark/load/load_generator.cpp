@@ -36,7 +36,8 @@ void LoadGenerator::open_connections(std::size_t request_count, const std::vecto
 
 void LoadGenerator::open_redundant_connections(std::size_t request_count) {
   while (consoles_.size() < 2 * console_count_)
-    consoles_.push_back(std::make_unique<Console>(config_, consoles_.size() - console_count_));
+    consoles_.push_back(
+        std::make_unique<Console>(config_, consoles_.size() - console_count_, /*network=*/1));
   open_connections(request_count, config_.rig.list_nodes(Role::kVoter));
 }
 

@@ -24,6 +24,7 @@ class LoadGenerator {
   /// `request_count` concurrent requests.
   void open_connections(std::size_t request_count, const std::vector<NodeId>& voters);
   /// The same, and as many connections to each console's next voter, for Submission::has_copy.
+  /// Those use the second network, if there is one.
   void open_redundant_connections(std::size_t request_count);
 
   /// Serialises `submissions` and assigns them to the consoles in turn. Returns the time to which

@@ -1,14 +1,16 @@
-// The scenarios that measure the cue path. Apart from the fault in slow_surface, they use only the
-// rig's network interfaces and its recording.
+// The scenarios that measure the cue path. Apart from the faults in slow_surface and network_loss,
+// they use only the rig's network interfaces and its recording.
 
 #include <algorithm>
 #include <cmath>
 #include <csignal>
 #include <thread>
 
+#include "benchmark/harness/network_cut.h"
 #include "benchmark/results/load_counters.h"
 #include "benchmark/scenarios/scenario_scripts.h"
 #include "runtime/scheduling.h"
+#include "system/address.h"
 
 namespace cuelock {
 namespace {
@@ -17,23 +19,35 @@ using FractionalSeconds = std::chrono::duration<double>;
 
 constexpr Duration kSurfaceStallPeriod = 100ms;
 constexpr Duration kSurfaceStallDuration = 80ms;
+constexpr Duration kNetworkCutInterval = 500ms;
+/// Longer than every timeout of the protocols, and shorter than TCP's second retransmission.
+constexpr Duration kNetworkCutDuration = 300ms;
+constexpr std::size_t kCutsPerBurst = 5;
 
 struct LoadSample {
   ShowFrame frame;
   LogIndex last_index;
   double received_count = 0;
   double sent_count = 0;
+  /// Of `received_count` and `sent_count`, with their copies on a second network.
+  double packet_count = 0;
   /// Of the load generator's host.
   CoreTimes core_times;
 };
 
 LoadSample fetch_load_sample(const ClusterConfig& config) {
-  const auto metrics =
-      unwrap_result(ClusterClient(config).fetch_metrics(config.rig.get_first_sink()));
+  const auto& sink = config.get_node(config.rig.get_first_sink());
+  const auto metrics = unwrap_result(ClusterClient(config).fetch_metrics(sink.id));
+  const auto received_count = sum_metric(metrics, "cuelock_datagrams_received_total");
+  const auto sent_count = sum_metric(metrics, "cuelock_datagrams_sent_total");
   return {.frame = ShowFrame(std::llround(sum_metric(metrics, "cuelock_show_frame"))),
           .last_index = LogIndex(std::llround(sum_metric(metrics, "cuelock_last_index"))),
-          .received_count = sum_metric(metrics, "cuelock_datagrams_received_total"),
-          .sent_count = sum_metric(metrics, "cuelock_datagrams_sent_total"),
+          .received_count = received_count,
+          .sent_count = sent_count,
+          .packet_count = sink.second_host.empty()
+                              ? received_count + sent_count
+                              : sum_metric(metrics, "cuelock_network_datagrams_received_total") +
+                                    (2 * sent_count),
           .core_times = read_core_times()};
 }
 
@@ -46,13 +60,15 @@ class LoadMeasurement {
     if (excluded_surface) benchmark.exclude_from_statistics(*excluded_surface);
   }
 
-  /// Returns at the intended send time of the last submission.
-  void send_load(std::vector<Submission> submissions) {
+  /// Returns at the intended send time of the last submission. `inject_faults` runs meanwhile.
+  void send_load(std::vector<Submission> submissions,
+                 const std::function<void(TimeInterval)>& inject_faults = {}) {
     start_ = fetch_load_sample(benchmark_.get_config());
     const auto interval = benchmark_.start_submissions(std::move(submissions));
     load_duration_ = interval.end - interval.start;
     // A status has tens of packets, which would delay the sink's other traffic.
     benchmark_.get_progress().postpone_status(interval.end);
+    if (inject_faults) inject_faults(interval);
     benchmark_.get_cluster().sleep_until(interval.end);
   }
 
@@ -108,6 +124,8 @@ class LoadMeasurement {
   [[nodiscard]] std::vector<Figure> list_rig_figures(const BenchmarkResult& result) const {
     const auto surface_tick_count = static_cast<double>(
         std::max<std::int64_t>(end_.frame - start_.frame, 1) * std::ssize(rig_.surfaces));
+    const FractionalSeconds duration =
+        std::max<std::int64_t>(end_.frame - start_.frame, 1) * rig_.frame_rate.get_period();
     const auto steal_time = end_.core_times.steal_time - start_.core_times.steal_time;
     const auto total_time = end_.core_times.total_time - start_.core_times.total_time;
     return {make_figure("blanks", blank_count_),
@@ -117,6 +135,8 @@ class LoadMeasurement {
                 "sink_in", (end_.received_count - start_.received_count) / surface_tick_count, 2),
             make_decimal_figure("sink_out",
                                 (end_.sent_count - start_.sent_count) / surface_tick_count, 2),
+            make_decimal_figure("sink_packets_per_s",
+                                (end_.packet_count - start_.packet_count) / duration.count(), 0),
             make_decimal_figure("steal_pct",
                                 100.0 * static_cast<double>(steal_time) /
                                     static_cast<double>(std::max<std::int64_t>(total_time, 1)),
@@ -222,6 +242,38 @@ BenchmarkResult run_slow_surface(Benchmark& benchmark) {
     measurement.send_load(std::move(submissions));
   }
   return measurement.finish_show();
+}
+
+BenchmarkResult run_network_loss(Benchmark& benchmark) {
+  const auto cut_count =
+      static_cast<std::size_t>(benchmark.get_options().get_duration() / kNetworkCutInterval);
+  const auto cut_offsets = list_send_offsets(cut_count, kNetworkCutInterval,
+                                             benchmark.get_rig().frame_rate.get_period());
+  auto submissions = plan_cue_stream(benchmark);
+  // A burst is in flight when its cut begins. kCutsPerBurst is odd, so the networks take turns.
+  for (std::size_t index = 0; index < cut_count; index += kCutsPerBurst) {
+    const LoadPattern burst{.burst_size = benchmark.get_options().burst_size, .as_array = true};
+    submissions.push_back(plan_pattern(benchmark, burst).front());
+    submissions.back().offset = cut_offsets[index];
+  }
+  std::ranges::stable_sort(submissions, {}, &Submission::offset);
+  for (auto& submission : submissions) submission.has_copy = true;
+  benchmark.reconnect_consoles_redundantly();
+
+  LoadMeasurement measurement(benchmark);
+  measurement.send_load(std::move(submissions), [&](TimeInterval interval) {
+    for (std::size_t index = 0; index < cut_count; ++index) {
+      NetworkCut cut(benchmark.get_config(), index % kMaxNetworkCount);
+      benchmark.get_cluster().sleep_until(interval.start + cut_offsets[index]);
+      cut.start_cut();
+      benchmark.get_cluster().sleep_until(interval.start + cut_offsets[index] +
+                                          kNetworkCutDuration);
+      NetworkCut::end_cut();
+    }
+  });
+  auto result = measurement.finish_show();
+  result.add_figures({make_figure("cuts", static_cast<std::int64_t>(cut_count))});
+  return result;
 }
 
 }  // namespace cuelock

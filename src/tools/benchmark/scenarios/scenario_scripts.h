@@ -21,6 +21,7 @@ inline constexpr Duration kStreamInterval = 5ms;
 [[nodiscard]] BenchmarkResult run_burst_consoles(Benchmark& benchmark);
 [[nodiscard]] BenchmarkResult run_stream(Benchmark& benchmark);
 [[nodiscard]] BenchmarkResult run_slow_surface(Benchmark& benchmark);
+[[nodiscard]] BenchmarkResult run_network_loss(Benchmark& benchmark);
 
 // leader_scenarios.cpp
 enum class LeaderFault : std::uint8_t {

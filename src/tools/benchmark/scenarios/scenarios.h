@@ -16,6 +16,8 @@ struct Scenario {
   std::size_t min_voter_count = 1;
   std::size_t min_surface_count = 1;
   std::size_t min_console_count = 1;
+  /// It raises a smaller --networks.
+  std::size_t min_network_count = 1;
   /// Whether it runs when no scenario is named.
   bool is_default = false;
   /// It touches no process, file or cue list, so it can use a rig that is already running.
