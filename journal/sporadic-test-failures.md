@@ -125,3 +125,24 @@ delays it failed in 3 of 20 runs, and in none since it polls.
 With injected stalls, `test_go_does_not_overtake_a_delayed_playhead_move` saw two Next requests and then the GO. Only a change of the
 page's voter sends a second attempt while the first is unanswered, and the test withheld only the first, so the GO was rightly sent.
 The script now withholds those retries too, until the page sends another command or the test delivers them.
+
+## After the bounded cue path
+
+CI failed once in `test_nodes_catch_up_from_a_sink_with_a_full_disk`. That was [a wrong answer](bugs/answers-lost-with-every-voter-disk.md), whose window
+a new retransmission timer had widened. The first guess, the skipped holds, was wrong. A test that aims at the window failed 5 times in 5 before the fix.
+
+One pass of the system tests takes 25 minutes on eight cores, so repeating them cannot find a failure of 1 in 100. The simulator's seeds do not either: they
+excuse blanks for 250 ms after a fault, and the system tests do not. So the faults of those tests were scripted in the simulator, at random phases under a similar
+load, with the system checker's rule for blanks. The second group also had its rule for named surfaces.
+
+| Script | Seeds | Failed |
+| --- | --- | --- |
+| A surface stops receiving 3 to 15 ms after the last reply | 600 | **91** |
+| The same, three ticks after the frame of a later cue | 600 | 0 |
+| An empty sink restarts with five, two or no voters; the leader and two primaries die; the voters and then two primaries; erased voters and a dark surface; the whole rig | 3,000 each | 0 |
+| An intact sink restarts with five, two or no voters | 400 each | 0 |
+| Second group: mixed faults; takeovers with 30% loss to the voters; takeovers with an empty sink and no voter | 1,000 each | 0 |
+| Takeovers with links to the voters cut; partitions; stalled and isolated primaries | 300 each | 0 |
+
+The first row is `test_players_that_receive_nothing_run_scheduled_cues`. It took the end of the load for proof that no release was in flight, but a surface that a
+cue does not address now hears of it up to a tick after the acknowledgement. The test now ends the load before the cue whose frame it waits for. It had passed 20 of 20 real runs, in which the cut comes later than in the script.

@@ -18,7 +18,7 @@ def cluster(start_controlled_cluster):
 @pytest.fixture
 def erase_voters(cluster):
     def erase_all_voters():
-        cluster.end_nodes(cluster.voters, signal.SIGKILL)
+        cluster.end_nodes(cluster.processes.keys() & cluster.voters, signal.SIGKILL)
         for voter in cluster.voters:
             cluster.replace_data_directory(voter)
         cluster.start_nodes(cluster.voters)
@@ -54,6 +54,20 @@ def test_acknowledged_go_keeps_its_reply(cluster, erase_voters):
     assert reply["status"] == "acknowledged"
     erase_voters()
     assert resolve_command(cluster, "go", "first") == reply
+
+
+def test_acknowledged_cue_keeps_its_reply_after_a_blank_frame(cluster, erase_voters):
+    surface = cluster.surfaces[0]
+    players = cluster.get_players(surface)
+    fields = {"actions": [{"type": "stop", "surfaces": surface, "layer": 0}], "delay_frames": 20}
+    reply = resolve_command(cluster, "cues", "first", **fields)
+    # The sink has not heard of the logged result yet.
+    cluster.end_nodes([*cluster.voters, *players], signal.SIGKILL)
+    assert reply["status"] == "acknowledged"
+    cluster.wait_for_log_text("event=cue_missed", "sink")
+    cluster.start_nodes(players)
+    erase_voters()
+    assert resolve_command(cluster, "cues", "first", **fields) == reply
 
 
 def test_acknowledged_show_load_is_kept(cluster, erase_voters):

@@ -59,11 +59,11 @@ def test_primary_stalls_at_every_tick_phase(show, scale):
 def test_players_that_receive_nothing_run_scheduled_cues(show, scale):
     surface = show.cluster.surfaces[0]
     last_frame = show.schedule_cues(scale.outage_s)
-    # One player's confirmation acknowledges a cue; a later good record shows that both have it.
+    # A release in flight at the cut would correctly blank the surface. An acknowledgement does not
+    # show that the players have it, but their good records of a later cue's frame do.
+    show.workload.drain_consoles()
     show.wait_past_frame(show.acknowledge_play_cue([surface])["assigned_frame"])
     show.cluster.wait_for_standby(surface)
-    # A release in flight at the cut would correctly blank the surface, so drain the load first.
-    show.workload.drain_consoles()
     with faults.drop_incoming_packets(show, show.cluster.get_players(surface)):
         assert show.cluster.get_status()["show_frame"] < last_frame
         show.wait_past_frame(last_frame)
