@@ -1,6 +1,19 @@
 #include "model/status.h"
 
+#include <algorithm>
+
 namespace cuelock {
+
+bool ClusterStatus::has_redundant_sinks(const Rig& rig) const {
+  if (!rig.has_sink_pairs()) return true;
+  return sinks.size() == rig.sink_count &&
+         std::ranges::all_of(sinks, [&](const SinkHealth& health) {
+           const SurfaceSet served =
+               rig.get_pair_surfaces(rig.get_pair(health.sink)) - out_of_service;
+           return served.empty() ||
+                  (health.is_working() && (served - health.presented_surfaces).empty());
+         });
+}
 
 void ClusterStatus::derive_readiness(const Rig& rig, bool accepting) {
   ready = accepting && presenting && leader.has_value();
@@ -13,7 +26,7 @@ void ClusterStatus::derive_readiness(const Rig& rig, bool accepting) {
     ready = ready && was_presented && !surface.dark && !surface.blocks_cues;
     redundant = redundant && surface.on_air && surface.standby;
   }
-  redundant = redundant && ready;
+  redundant = redundant && ready && has_redundant_sinks(rig);
 }
 
 }  // namespace cuelock

@@ -91,6 +91,8 @@ struct SinkHealth {
   SurfaceSet presented_surfaces;
   bool frame_log_failing = false;
   bool cue_log_failing = false;
+
+  [[nodiscard]] bool is_working() const { return reachable && member && presenting; }
   bool operator==(const SinkHealth&) const = default;
 };
 
@@ -112,7 +114,7 @@ struct NetworkStatus {
 struct ClusterStatus {
   /// A cue for all surfaces would be accepted.
   bool ready = false;
-  /// Any one player or voter could fail without effect.
+  /// Any one player, voter or sink of a pair could fail without effect.
   bool redundant = false;
   /// The sink is reachable and closing ticks.
   bool presenting = false;
@@ -160,6 +162,8 @@ struct ClusterStatus {
   /// Set by the daemon: one element, or two if any host has a second address.
   std::vector<NetworkStatus> networks;
 
+  /// Each sink of a pair presents all of its surfaces that are in service. True for a single sink.
+  [[nodiscard]] bool has_redundant_sinks(const Rig& rig) const;
   /// Sets `ready` and `redundant` from the other fields and whether the leader accepts cues.
   void derive_readiness(const Rig& rig, bool accepting);
 };

@@ -6,6 +6,7 @@
 
 #include "api/reply_json.h"
 #include "api/show_alarms.h"
+#include "api/sink_status.h"
 #include "api/surface_json.h"
 
 namespace cuelock {
@@ -290,6 +291,7 @@ std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node, const R
                                   rig.get_node_name(node))});
   }
   add_network_alarms(status, rig, alarms);
+  std::ranges::move(list_pair_alarms(status, node, rig), std::back_inserter(alarms));
   if (status.feed_stalled) {
     alarms.push_back({"sink_feed_stalled",
                       "The sink hears the leader but receives no log entries, so new cues cannot "

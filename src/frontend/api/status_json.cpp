@@ -6,6 +6,7 @@
 #include "api/json_reader.h"
 #include "api/media_json.h"
 #include "api/show_json.h"
+#include "api/sink_status.h"
 #include "api/surface_json.h"
 
 namespace cuelock {
@@ -157,6 +158,7 @@ boost::json::object encode_status(const ClusterStatus& status, NodeId node, cons
   for (const auto& alarm : list_alarms(status, node, rig, asset_alarm)) {
     alarms.push_back({{"code", alarm.code}, {"message", alarm.message}});
   }
+  add_sink_fields(status, node, rig, json);
   json["surfaces"] = encode_surface_statuses(status, rig);
   for (auto& field : encode_media_fields(status, rig)) json[field.key()] = std::move(field.value());
   if (status.show) add_show_status(*status.show, rig, json);
@@ -194,6 +196,7 @@ Result<ClusterStatus> decode_status(const boost::json::value& json, const NameIn
         std::ranges::count(healthy_voters, encode_node(voter, rig)) != 0;
   }
   read_surface_statuses(reader, names, status);
+  read_sink_fields(reader, names, status);
   read_media_fields(reader, names, status);
   return reader.make_result(std::move(status));
 }

@@ -32,7 +32,8 @@ boost::json::object encode_rig(const Rig& rig, NodeId node, const std::vector<No
       {"frames_per_second", static_cast<double>(numerator) / static_cast<double>(denominator)},
       {"lead_frames", rig.lead_frames},
       {"voters", boost::json::array()},
-      {"spares", boost::json::array()}};
+      {"spares", boost::json::array()},
+      {"sinks", boost::json::array()}};
   // Boost.JSON prints the double 60 as 6E1.
   if (denominator == 1) json["frames_per_second"] = numerator;
   for (const auto& [name, role, node_urls] : urls) {
@@ -41,7 +42,8 @@ boost::json::object encode_rig(const Rig& rig, NodeId node, const std::vector<No
         {"http_url", node_urls.front()},
         {"http_urls", boost::json::array(node_urls.begin(), node_urls.end())}};
     if (role == Role::kSink) {
-      json["sink"] = std::move(entry);
+      json.emplace("sink", entry);
+      json["sinks"].as_array().emplace_back(std::move(entry));
     } else {
       json[role == Role::kVoter ? "voters" : "spares"].as_array().emplace_back(std::move(entry));
     }
@@ -53,6 +55,7 @@ boost::json::object encode_rig(const Rig& rig, NodeId node, const std::vector<No
     surfaces.push_back({{"name", surface.name},
                         {"optional", surface.optional},
                         {"output_delay_frames", surface.output_delay_frames},
+                        {"pair", surface.pair},
                         {"players", encode_players(players, rig)}});
   }
   return json;

@@ -4,10 +4,12 @@
 
 #include <fmt/format.h>
 
+#include <ctime>
 #include <set>
 
 #include "api/media_json.h"
 #include "api/reply_json.h"
+#include "api/sink_status.h"
 
 namespace cuelock {
 namespace {
@@ -40,7 +42,8 @@ double to_seconds(Duration duration) {
 void write_cluster(const ClusterStatus& status, NodeId node, const std::vector<Alarm>& alarms,
                    MetricWriter& writer) {
   writer.add_gauge("ready", status.ready, "A cue for all surfaces would be accepted.");
-  writer.add_gauge("redundant", status.redundant, "Any one player or voter could fail.");
+  writer.add_gauge("redundant", status.redundant,
+                   "Any one player, voter or paired sink could fail.");
   writer.add_gauge("presenting", status.presenting, "The sink is closing ticks.");
   writer.add_gauge("muted", status.mute != MuteState::kOff, "Every output is black.");
   writer.add_gauge("is_leader", status.leader == node, "This node is the leader.");
@@ -69,6 +72,19 @@ void write_cluster(const ClusterStatus& status, NodeId node, const std::vector<A
   for (const auto& alarm : alarms) codes.insert(alarm.code);
   writer.begin_metric("alarm", "gauge", "1 for each raised alarm.");
   for (const auto code : codes) writer.add_sample("code", code, 1);
+}
+
+void write_sinks(const ClusterStatus& status, NodeId node, const Rig& rig, MetricWriter& writer) {
+  const auto sinks = list_sink_health(status, node, rig);
+  writer.begin_metric("sink_working", "gauge", "The sink is a member and is closing ticks.");
+  for (const SinkHealth& health : sinks)
+    writer.add_sample("sink", rig.get_node_name(health.sink), health.is_working());
+  writer.begin_metric("sink_is_arbiter", "gauge",
+                      "The sink proposes releases and keeps the clock.");
+  for (const SinkHealth& health : sinks) {
+    writer.add_sample("sink", rig.get_node_name(health.sink),
+                      !rig.has_sink_pairs() || status.arbiter == health.sink);
+  }
 }
 
 void write_surfaces(const ClusterStatus& status, const Rig& rig, MetricWriter& writer) {
@@ -145,9 +161,12 @@ std::string format_metrics(const ClusterStatus& status, const ReplyCounters& cou
                            const Rig& rig, const std::optional<Alarm>& asset_alarm) {
   MetricWriter writer;
   write_cluster(status, node, list_alarms(status, node, rig, asset_alarm), writer);
+  write_sinks(status, node, rig, writer);
   if (status.presenting) write_surfaces(status, rig, writer);
   write_datagrams(status.datagram_counts, writer);
   if (status.networks.size() > 1) write_networks(status.networks, rig, writer);
+  writer.begin_metric("cpu_seconds_total", "counter", "The CPU time of this process.");
+  writer.add_sample("", static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   if (!rig.is_sink(node)) write_replies(counters, writer);
   return std::move(writer.text);
 }

@@ -137,11 +137,14 @@ std::filesystem::path LocalCluster::get_log_path(NodeId node) const {
   return config_.directory / "logs" / (config_.get_node(node).name + ".log");
 }
 
+void LocalCluster::remove_marker(NodeId node) const {
+  const NodeConfig& settings = config_.get_node(node);
+  std::filesystem::remove(settings.role == Role::kPlayer ? get_player_marker_path(config_, settings)
+                                                         : settings.marker_path);
+}
+
 void LocalCluster::remove_markers() const {
-  for (const NodeConfig& node : config_.nodes) {
-    std::filesystem::remove(node.role == Role::kPlayer ? get_player_marker_path(config_, node)
-                                                       : node.marker_path);
-  }
+  for (const NodeConfig& node : config_.nodes) remove_marker(node.id);
   std::filesystem::remove(config_.get_budget_path());
 }
 

@@ -17,7 +17,7 @@ namespace cuelock {
 struct LocalClusterOptions {
   /// The program that is run as `executable node DIR NAME`.
   std::filesystem::path executable = std::filesystem::read_symlink("/proc/self/exe");
-  /// Empty, or indexed by NodeId. A node with a nonzero offset runs in a time namespace that adds
+  /// Empty, or one per endpoint. A node with a nonzero offset runs in a time namespace that adds
   /// it to CLOCK_MONOTONIC. The kernel rejects a negative offset that exceeds the uptime.
   std::vector<Duration> clock_offsets;
 };
@@ -38,7 +38,7 @@ class LocalCluster {
   /// Calls `stop_all_nodes`.
   ~LocalCluster();
 
-  /// Starts the sink last. Returns when the processes exist, not when the cluster is ready. Throws
+  /// Starts the sinks last. Returns when the processes exist, not when the cluster is ready. Throws
   /// std::system_error if one cannot be started, for example without permission for a namespace.
   void start_nodes(std::span<const NodeId> nodes);
   void start_all_nodes();
@@ -51,7 +51,7 @@ class LocalCluster {
   void kill_node(NodeId node);
   /// `kill_node`, then `start_node`.
   void restart_node(NodeId node);
-  /// Terminates the sink first, so that it logs no blank tick, and then the others. Stopped
+  /// Terminates the sinks first, so that they log no blank tick, and then the others. Stopped
   /// processes are resumed, and those that ignore SIGTERM are killed after a timeout.
   void stop_all_nodes();
 
@@ -62,7 +62,9 @@ class LocalCluster {
   [[nodiscard]] std::filesystem::path get_log_path(NodeId node) const;
   [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
 
-  /// Removes the markers of all nodes, as a reboot would. Call it after `stop_all_nodes`.
+  /// Acts as a reboot would. `node` has no process.
+  void remove_marker(NodeId node) const;
+  /// The same for all nodes. Call it after `stop_all_nodes`.
   void remove_markers() const;
 
  private:

@@ -39,6 +39,9 @@ enum class TraceEvent : std::uint32_t {
   // The value is a count since the previous such record. The subject is the message type.
   kDatagramsReceived,
   kDatagramsSent,
+  // The value is a log index again. Only a sink of a pair has these.
+  kMemberHeld,
+  kProposed,
 };
 
 struct TraceRecord {

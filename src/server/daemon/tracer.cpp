@@ -38,7 +38,7 @@ void Tracer::receive_message(const Origin& origin, const Message& message) {
     add_index(origin.arrival, TraceEvent::kEntriesReceived, update->target.index);
   }
   if (const auto* reply = std::get_if<ClockReply>(&message);
-      reply != nullptr && role != Role::kSink && rig.is_sink(origin.node)) {
+      reply != nullptr && rig.is_sink(origin.node)) {
     observe_clock_reply(origin.arrival, *reply);
   }
   node_.receive_message(origin, message);
@@ -53,6 +53,13 @@ void Tracer::observe_outbox() {
     }
     if constexpr (requires { body.release.index; }) {
       if (role == Role::kSink) add_index(now, TraceEvent::kReleased, body.release.index);
+    }
+    if constexpr (requires { body.state.proposal.index; }) {
+      if (role == Role::kSink) {
+        add_index(now, TraceEvent::kMemberHeld, body.state.held.index);
+        add_index(now, TraceEvent::kProposed, body.state.proposal.index);
+        add_index(now, TraceEvent::kReleased, body.state.release.index);
+      }
     }
     if constexpr (requires { body.outcome.last_index; }) {
       if (role == Role::kSink) add_index(now, TraceEvent::kDecided, body.outcome.last_index);

@@ -119,6 +119,7 @@ Result<ExitStatus> run_bench(BenchArguments arguments) {
     auto config = load_rig_config(arguments.benchmark.rig_directory);
     if (!config) return tl::unexpected(config.error());
     arguments.benchmark.cluster.voter_count = config->rig.voter_count;
+    arguments.benchmark.cluster.sink_count = config->rig.sink_count;
     arguments.benchmark.cluster.surface_count = config->rig.surfaces.size();
     rig_config = *std::move(config);
   }
@@ -193,7 +194,7 @@ void add_bench_command(CLI::App& program) {
   add_count_option(command, "--burst-size", benchmark.burst_size, "Cues per burst", kMaxBurstSize);
   command
       .add_option("--bursts", benchmark.burst_count,
-                  "Number of bursts, single cues or trials (default: per scenario)")
+                  "Number of bursts, single cues, trials or phases (default: per scenario)")
       ->check(CLI::Range(std::size_t{1}, kMaxBurstCount));
   add_count_option(command, "--show-cues", benchmark.show_cue_count,
                    "Length of the sheet in show_load", kMaxCueCount);
@@ -212,9 +213,7 @@ void add_bench_command(CLI::App& program) {
       .add_option("--duration", benchmark.duration_seconds,
                   "Seconds of a scenario with a rate, of full_show, or of a phase of console_flood")
       ->check(CLI::Range(std::int64_t{1}, kMaxDurationSeconds));
-  command
-      .add_option("--rate", benchmark.cue_rate,
-                  "Cues per second in stream, slow_surface, sustained_rate and console_flood")
+  command.add_option("--rate", benchmark.cue_rate, "Cues per second, in a scenario with a rate")
       ->check(CLI::Range(std::int64_t{1}, kMaxCueRate));
   command.add_flag("--phases", benchmark.traces_nodes,
                    "Trace the nodes and print where the time of a cue goes");
@@ -231,7 +230,7 @@ void add_bench_command(CLI::App& program) {
           ->type_name("DIR")
           ->check(CLI::ExistingDirectory.description(""));
   for (const char* name :
-       {"--surfaces", "--voters", "--frame-rate", "--lead-frames", "--decode-us",
+       {"--surfaces", "--voters", "--sinks", "--frame-rate", "--lead-frames", "--decode-us",
         "--render-window-us", "--clock-offsets", "--media-bytes", "--media-in"}) {
     rig_option->excludes(name);
   }

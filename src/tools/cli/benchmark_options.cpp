@@ -10,6 +10,7 @@ void add_benchmark_options(CLI::App& command, BenchmarkOptions& options) {
   };
   command.add_option_function<std::string>("--frame-rate", set_frame_rate,
                                            "Frames per second: 60 (default), 50, 60000/1001, ...");
+  command.add_option("--sinks", options.cluster.sink_count, "As for `cuelock init`");
   command.add_option("--lead-frames", options.cluster.lead_frames, "As for `cuelock init`");
   command.add_option("--networks", options.cluster.network_count, "As for `cuelock init`");
   command.add_option("--decode-us", options.cluster.decode_us, "As for `cuelock init`");

@@ -32,16 +32,14 @@ Result<Reply> submit_or_mute(const ClusterClient& client, const Request& panic) 
 
 /// Reports the state that keeps a request from having its intended effect. It runs after the
 /// replies are printed, so that its queries delay no cue.
-void print_warnings(const ClusterClient& client, const Rig& rig, const Request& request,
-                    const Reply& reply) {
+void print_warnings(const ClusterClient& client, const Request& request, const Reply& reply) {
   const bool acknowledged = reply.status == ReplyStatus::kAcknowledged;
   if ((acknowledged && std::holds_alternative<MediaSwitch>(request.command)) ||
       (reply.reason == RefusalReason::kUnknownAsset && !reply.cue_number.empty())) {
     print_show_warnings(client);
   } else if (acknowledged &&
              (std::holds_alternative<Cue>(request.command) || !reply.cue_number.empty())) {
-    if (const auto status = client.fetch_status(rig.get_arbiter());
-        status && status->mute != MuteState::kOff) {
+    if (const auto status = client.fetch_sink_status(); status && status->mute != MuteState::kOff) {
       print_error("warning: the outputs are muted; `cuelock restore` ends that");
     }
   }
@@ -154,7 +152,7 @@ Result<ExitStatus> submit_requests(const SubmissionArguments& arguments,
     }
   }
   std::ignore = std::fflush(stdout);
-  if (replies.front()) print_warnings(client, config->rig, requests->front(), *replies.front());
+  if (replies.front()) print_warnings(client, requests->front(), *replies.front());
   return exit_status;
 }
 

@@ -77,10 +77,24 @@ bool is_presenting(const StatusResponse& response) {
   return response.status && response.status->presenting;
 }
 
+/// The responding sink itself has a picture, whatever the other sinks do.
+bool is_working_sink(const StatusResponse& response) {
+  return is_presenting(response) &&
+         std::ranges::all_of(response.status->sinks, [&](const SinkHealth& health) {
+           return health.sink != response.status->node || health.is_working();
+         });
+}
+
 /// The first of the highest rank. `responses` must not be empty.
 const StatusResponses::value_type& select_best_response(const StatusResponses& responses) {
   return *std::ranges::max_element(responses, {},
                                    [](const auto& entry) { return rank_status(entry.second); });
+}
+
+const StatusResponse& select_sink_response(const StatusResponses& responses) {
+  const auto sinks = responses | std::views::values;
+  const auto working = std::ranges::find_if(sinks, is_working_sink);
+  return working != sinks.end() ? *working : select_best_response(responses).second;
 }
 
 /// The leader's own status, if no voter of a majority has a later term.
@@ -281,18 +295,20 @@ std::optional<HttpResponse> ClusterClient::get_from_follower(std::string_view pa
 }
 
 Result<NodeId> ClusterClient::select_sink_route() const {
-  auto nodes = config_.rig.list_nodes(Role::kVoter);
-  nodes.insert(nodes.begin(), config_.rig.get_arbiter());
+  auto nodes = config_.rig.list_sinks();
+  std::ranges::copy(config_.rig.list_nodes(Role::kVoter), std::back_inserter(nodes));
   const auto reaches_sink = [](const StatusResponse& response) {
-    return is_presenting(response) || (response.status && !response.status->recovery_state);
+    const auto& status = response.status;
+    if (!status || status->recovery_state) return is_presenting(response);
+    // A sink of a pair that does not present may be cut off from the one that does.
+    return status->sinks.empty() || is_working_sink(response);
   };
   const StatusResponses responses = poll_nodes(nodes, reaches_sink, /*waits_for_all=*/true);
   for (const NodeId node : nodes) {
     if (responses.contains(node) && reaches_sink(responses.at(node))) return node;
   }
   const auto& [node, response] = select_best_response(responses);
-  if (!response.is_reachable)
-    return tl::unexpected(responses.at(config_.rig.get_arbiter()).status.error());
+  if (!response.is_reachable) return tl::unexpected(responses.at(nodes.front()).status.error());
   return node;
 }
 
@@ -320,8 +336,10 @@ Result<Reply> ClusterClient::send_sink_command(SinkVerb verb, NodeId player) con
       return read_reply(*response);
     });
   }
-  auto reply = send_command(config_.rig.get_arbiter());
-  if (reply) return reply;
+  auto reply = config_.rig.has_sink_pairs() ? select_sink_route().and_then(send_command)
+                                            : send_command(config_.rig.get_first_sink());
+  if (reply && (!config_.rig.has_sink_pairs() || reply->status != ReplyStatus::kUnconfirmed))
+    return reply;
   for (auto voters = config_.rig.list_nodes(Role::kVoter); !voters.empty();) {
     const StatusResponses responses = poll_nodes(voters, is_presenting, /*waits_for_all=*/true);
     const auto connected = std::ranges::find_if(
@@ -454,6 +472,14 @@ Result<> ClusterClient::force_recovery(NodeId voter) const {
   return {};
 }
 
+Result<> ClusterClient::move_fader(NodeId voter, std::size_t layer, double level,
+                                   const std::stop_token& stop) const {
+  const auto body = fmt::format(R"({{"surfaces":"all","layer":{},"level":{}}})", layer, level);
+  return call_node(voter, get_route(Endpoint::kLevels).path, body, stop)
+      .and_then(parse_successful_response)
+      .map([](const auto& /*reply*/) {});
+}
+
 StatusResponse ClusterClient::request_status(NodeId node, const std::stop_token& stop) const {
   const auto response = call_node(node, kStatusPath, {}, stop);
   auto json = response.and_then(parse_successful_response);
@@ -501,11 +527,21 @@ Result<NodeStatus> ClusterClient::fetch_status(NodeId node) const {
   return request_status(node).status;
 }
 
+Result<NodeStatus> ClusterClient::fetch_sink_status() const {
+  const auto sinks = config_.rig.list_sinks();
+  if (sinks.size() == 1) return fetch_status(sinks.front());
+  return select_sink_response(poll_nodes(sinks, is_working_sink, /*waits_for_all=*/true)).status;
+}
+
 Result<NodeStatus> ClusterClient::fetch_status() const {
   StatusResponses responses =
       poll_nodes(config_.rig.list_nodes(Role::kVoter), is_complete, /*waits_for_all=*/true);
-  if (!select_best_response(responses).second.status)
-    responses[config_.rig.get_arbiter()] = request_status(config_.rig.get_arbiter());
+  if (!select_best_response(responses).second.status) {
+    StatusResponses sinks =
+        poll_nodes(config_.rig.list_sinks(), is_working_sink, /*waits_for_all=*/true);
+    if (const auto& status = select_sink_response(sinks).status) return status;
+    responses.merge(sinks);
+  }
   if (const auto& status = select_best_response(responses).second.status) return status;
   std::string errors;
   for (const auto& [node, response] : responses) {

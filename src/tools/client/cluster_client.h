@@ -53,7 +53,7 @@ class ClusterClient {
       std::span<const Request> cues, Duration retry_duration = kDefaultRetryDuration,
       Duration prior_delay = {}) const;
 
-  /// Asks the sink itself, so it needs no voter, and then the voters that reach the sink. Only a
+  /// Asks a sink itself, so it needs no voter, and then the voters that reach one. Only a
   /// mute is sent more than once.
   [[nodiscard]] Result<Reply> send_sink_command(SinkVerb verb, NodeId player = {}) const;
 
@@ -68,7 +68,13 @@ class ClusterClient {
   /// Permits a forced election on `voter`.
   [[nodiscard]] Result<> force_recovery(NodeId voter) const;
 
-  /// `node` is a voter or the sink.
+  /// Sets the level of `layer` on all surfaces, with one attempt.
+  [[nodiscard]] Result<> move_fader(NodeId voter, std::size_t layer, double level,
+                                    const std::stop_token& stop) const;
+
+  /// From any sink that answers, preferably one that presents. Each answers for the whole rig.
+  [[nodiscard]] Result<NodeStatus> fetch_sink_status() const;
+  /// `node` is a voter or a sink.
   [[nodiscard]] Result<NodeStatus> fetch_status(NodeId node) const;
   /// The Prometheus text of a voter or the sink.
   [[nodiscard]] Result<std::string> fetch_metrics(NodeId node) const;
@@ -102,7 +108,7 @@ class ClusterClient {
   /// The kernel accepts connections for a stalled voter. Without this probe a request would wait
   /// for its whole timeout, and could still run whenever that voter resumes.
   [[nodiscard]] Result<NodeId> select_voter(std::span<const NodeId> voters) const;
-  /// The sink if it answers, or else a voter, preferably one that hears the sink.
+  /// A sink that answers, or else a voter, preferably one that hears a sink.
   [[nodiscard]] Result<NodeId> select_sink_route() const;
   /// Sends the requests with these indexes to a voter.
   using Sender = std::function<Result<HttpResponse>(NodeId, std::span<const std::size_t>,

@@ -1,5 +1,7 @@
 #include "client/text_format.h"
 
+#include <fmt/format.h>
+
 #include "api/media_json.h"
 #include "api/reply_json.h"
 #include "api/status_json.h"
@@ -50,6 +52,24 @@ std::string format_surface_table(const ClusterStatus& status, const Rig& rig) {
 std::string_view describe_readiness(const ClusterStatus& status) {
   if (!status.ready) return "NOT READY";
   return status.redundant ? "ready, redundant" : "ready, NOT REDUNDANT";
+}
+
+std::string_view describe_sink_state(const SinkHealth& health, const ClusterStatus& status) {
+  if (!health.reachable) return "DOWN";
+  if (!health.member) return "EXCLUDED";
+  if (!health.presenting) return "NOT PRESENTING";
+  return status.arbiter == health.sink ? "arbiter" : "ok";
+}
+
+/// Empty for a single sink.
+std::string format_sinks(const ClusterStatus& status, const Rig& rig) {
+  std::vector<std::string> sinks;
+  sinks.reserve(status.sinks.size());
+  for (const SinkHealth& health : status.sinks) {
+    sinks.push_back(fmt::format("{} ({})", rig.get_node_name(health.sink),
+                                describe_sink_state(health, status)));
+  }
+  return sinks.empty() ? "" : fmt::format("Sinks       {}\n", fmt::join(sinks, ", "));
 }
 
 std::string format_progress(const MediaStatus& media) {
@@ -141,11 +161,12 @@ std::string format_status(const NodeStatus& status, const Rig& rig) {
   auto text = fmt::format(
       "{}\n"
       "Cluster     {}\n"
-      "Leader      {} ({} of {} voters healthy)\n"
+      "Leader      {} ({} of {} voters healthy)\n{}"
       "Show frame  {} at {} fps\n"
       "Source      {}{}\n",
       format_surface_table(status, rig), describe_readiness(status),
       format_node(status.leader, rig), status.healthy_voters.count(), rig.voter_count,
+      format_sinks(status, rig),
       status.show_frame ? std::to_string(status.show_frame->value) : "unknown",
       format_frame_rate(rig.frame_rate), rig.get_node_name(status.node),
       status.recovery_state ? fmt::format(" ({})", get_voter_state(status, status.node)) : "");

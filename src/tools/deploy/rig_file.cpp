@@ -3,6 +3,8 @@
 
 #include "deploy/rig_file.h"
 
+#include <fmt/format.h>
+
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <set>
@@ -21,6 +23,8 @@ constexpr std::size_t kMaxHostCount = 2048;
 constexpr int kPortStride = 10;
 constexpr std::string_view kPlayersRisk = "players_share_rack";
 constexpr std::string_view kVotersRisk = "voters_share_rack";
+constexpr std::string_view kSinksRisk = "sinks_share_rack";
+constexpr std::array kRisks{kPlayersRisk, kVotersRisk, kSinksRisk};
 
 /// A missing key gives an empty list.
 std::vector<std::string> get_optional_strings(const TableReader& table, std::string_view key) {
@@ -43,14 +47,14 @@ class RigReader {
 
   RigPlan read_plan() && {
     for (const std::string& risk : accepted_risks_) {
-      if (risk == kPlayersRisk || risk == kVotersRisk) continue;
+      if (std::ranges::count(kRisks, risk) > 0) continue;
       root_.reject_key("accepted_risks",
-                       fmt::format("has {:?}; expected {} or {}", risk, kPlayersRisk, kVotersRisk));
+                       fmt::format("has {:?}; expected one of {}", risk, fmt::join(kRisks, ", ")));
     }
     read_settings();
     read_hosts();
     read_voters();
-    add_endpoint("nodes", "sink", find_host(root_, "sink", root_.get_string("sink")), Role::kSink);
+    read_sinks();
     for (const TableReader& table : root_.get_tables("surfaces", kMaxSurfaceCount)) {
       read_surface(table);
     }
@@ -103,6 +107,7 @@ class RigReader {
     const auto offset = kPortStride * std::ssize(host.endpoints);
     toml::table table{{"host", host.address}, {"cluster_port", kDefaultClusterPort + offset}};
     if (!host.second_address.empty()) table.insert("second_host", host.second_address);
+    table.insert("rack", host.rack);
     if (role != Role::kPlayer) table.insert("http_port", kDefaultHttpPort + offset);
     if (role == Role::kVoter) table.insert("osc_port", kDefaultOscPort + offset);
     cluster_[table_name].as_table()->insert(name, std::move(table));
@@ -133,6 +138,28 @@ class RigReader {
       if (++rack_counts[host.rack] != (names.size() / 2) + 1) continue;
       require_accepted_risk(root_, "voters", kVotersRisk,
                             fmt::format("rack {:?} holds a majority of the voters", host.rack));
+    }
+  }
+
+  void read_sinks() {
+    const bool has_list = root_.contains("sinks");
+    if (has_list && root_.contains("sink"))
+      root_.reject_key("sink", "must not be given with sinks");
+    const std::string_view key = has_list ? "sinks" : "sink";
+    const auto names = has_list ? root_.get_strings(key) : std::vector{root_.get_string(key)};
+    if (!is_valid_sink_count(names.size())) {
+      root_.reject_key(key, fmt::format("has {} hosts; it must have 1, or an even number up to {}",
+                                        names.size(), kMaxSinkCount));
+    }
+    const Rig rig{.sink_count = names.size()};
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      RigHost& host = find_host(root_, key, names[index]);
+      const auto name = rig.get_node_name(rig.get_sink(index));
+      add_endpoint("nodes", name, host, Role::kSink);
+      if (index % 2 == 0 || plan_.hosts.at(names[index - 1]).rack != host.rack) continue;
+      require_accepted_risk(root_, key, kSinksRisk,
+                            fmt::format("rack {:?} holds both {} and {}", host.rack,
+                                        rig.get_node_name(rig.get_sink(index - 1)), name));
     }
   }
 
@@ -231,8 +258,8 @@ class RigReader {
 Result<RigPlan> read_rig_file(const std::filesystem::path& path, const std::string& cluster_id) {
   RigPlan plan;
   const auto read_root = [&](const TableReader& root) {
-    root.reject_unknown_keys({"version", "voters", "sink", "spares", "accepted_risks", "settings",
-                              "hosts", "surfaces", "groups"});
+    root.reject_unknown_keys({"version", "voters", "sink", "sinks", "spares", "accepted_risks",
+                              "settings", "hosts", "surfaces", "groups"});
     plan = RigReader(root, cluster_id).read_plan();
   };
   return read_toml_file(path, kFormatVersion, read_root).map([&] { return std::move(plan); });

@@ -59,7 +59,7 @@ def test_repeated_runs_leave_the_rig_as_it_was(cluster, tmp_path):
     for name in ("first", "second"):
         figures = run_short_load(cluster, "--seed", 1, "--keep", tmp_path / name)
         assert figures["cues"] == 20 and figures["ran_per_s"] > 0
-        assert "sink_cpu_pct" not in figures
+        assert "leader_cpu_pct" not in figures and figures["sink_cpu_pct"] > 0
         assert not has_picture(cluster)
         run_cuelock("verify", tmp_path / name / "single_cue")
     assert get_show_state(cluster) == expected_state

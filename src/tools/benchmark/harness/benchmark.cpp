@@ -79,6 +79,14 @@ BenchmarkResult Benchmark::finish_show(const TickObserver& tick_observer,
                                                         .range = recording.range}));
   const auto log = read_latest_log(recording.config);
   const auto term_starts = list_term_starts(log, initial_status_.release_index);
+  const auto exclusions = list_exclusions(log, initial_status_.release_index, ticks_);
+  for (auto& description : list_missing_exclusions(exclusions, faults_, get_rig()))
+    evidence_.report_missing(std::move(description));
+  const auto is_spurious = [&](const Exclusion& exclusion) {
+    return std::ranges::none_of(faults_, [&](const InjectedFault& fault) {
+      return exclusion.is_caused_by(fault, get_rig().frame_rate.get_period());
+    });
+  };
   return {
       .report = report,
       .strict = options_.strict,
@@ -95,7 +103,12 @@ BenchmarkResult Benchmark::finish_show(const TickObserver& tick_observer,
       .usage = recording.usage,
       .clock = options_.uses_running_rig()
                    ? std::optional(compute_clock_accuracy(recording.sink_clock.get_error_bound()))
-                   : std::nullopt};
+                   : std::nullopt,
+      .exclusions =
+          get_rig().has_sink_pairs()
+              ? std::optional(ExclusionCounts{std::ssize(exclusions),
+                                              std::ranges::count_if(exclusions, is_spurious)})
+              : std::nullopt};
 }
 
 CueStatistics Benchmark::compute_statistics(const AttemptPredicate& predicate) const {
@@ -184,7 +197,7 @@ Benchmark::Recording Benchmark::stop_cluster() {
       .usage = ProcessUsage{.player_peak_rss_kb = player_peak_rss_kb,
                             .player_cpu_share = read_player_cpu_share(cluster_),
                             .leader_cpu_share = cluster_.get_leader_cpu_share(),
-                            .sink_cpu_share = cluster_.get_sink_cpu_share()}};
+                            .sink_cpu_shares = cluster_.list_sink_cpu_shares()}};
 }
 
 /// This machine's stalls are not those of the rig, so they exempt no tick.

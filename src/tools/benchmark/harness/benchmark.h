@@ -112,7 +112,7 @@ class Benchmark {
 
   const BenchmarkOptions options_;
   ProgressDisplay& progress_;
-  const std::vector<Duration> clock_offsets_;  ///< Indexed by NodeId.
+  const std::vector<Duration> clock_offsets_;  ///< Indexed by Rig::get_node_index.
   SupervisedCluster cluster_;
   /// These three are for a running rig. The consoles stop before the guard acts.
   std::optional<SinkClockSampler> clock_sampler_;

@@ -65,20 +65,22 @@ void enter_private_network() {
   NetworkCut::end_cut();
 }
 
-NetworkCut::NetworkCut(const ClusterConfig& config, VoterSet voters, CutDirection direction)
+NetworkCut::NetworkCut(const ClusterConfig& config, const std::vector<NodeId>& nodes,
+                       CutDirection direction, int loss_percent)
     : nft_input_(start_nft()) {
+  const auto drop = fmt::format("numgen random mod 100 <= {} drop", loss_percent - 1);
   std::vector<std::string> cut_hosts;
   std::vector<std::string> other_hosts;
   for (const auto& node : config.nodes) {
-    const bool is_cut = node.role == Role::kVoter && voters.test(node.id.value);
+    const bool is_cut = std::ranges::count(nodes, node.id) > 0;
     std::ranges::move(node.list_hosts(), std::back_inserter(is_cut ? cut_hosts : other_hosts));
   }
   rules_ = fmt::format(
       "ip saddr {{ {0} }} ip daddr {{ {1} }} {2}\n"
       "ip daddr {{ {0} }} ip saddr {{ {1} }} {3}",
       fmt::join(cut_hosts, ","), fmt::join(other_hosts, ","),
-      direction == CutDirection::kIncoming ? "accept" : "drop",
-      direction == CutDirection::kOutgoing ? "accept" : "drop");
+      direction == CutDirection::kIncoming ? "accept" : drop,
+      direction == CutDirection::kOutgoing ? "accept" : drop);
 }
 
 NetworkCut::NetworkCut(const ClusterConfig& config, std::size_t network) : nft_input_(start_nft()) {

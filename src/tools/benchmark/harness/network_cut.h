@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "config/cluster_config.h"
-#include "model/status.h"
 
 namespace cuelock {
 
@@ -12,16 +11,16 @@ namespace cuelock {
 /// any thread starts. Throws std::runtime_error where namespaces or nft are unavailable.
 void enter_private_network();
 
-/// The packets that the cut voters lose.
+/// The packets that the cut nodes lose.
 enum class CutDirection : std::uint8_t { kBoth, kIncoming, kOutgoing };
 
-/// Drops every packet between some voters and the other nodes, with nftables. Clients still reach
+/// Drops the packets between some nodes and the others, with nftables. Clients still reach
 /// all voters. Requires `enter_private_network`. At most one cut is active at a time.
 class NetworkCut {
  public:
   /// Starts nft with the priority of the calling thread, so that `start_cut` need not wait for it.
-  NetworkCut(const ClusterConfig& config, VoterSet voters,
-             CutDirection direction = CutDirection::kBoth);
+  NetworkCut(const ClusterConfig& config, const std::vector<NodeId>& nodes,
+             CutDirection direction = CutDirection::kBoth, int loss_percent = 100);
   /// Instead drops every packet of one of two networks, also those of clients.
   NetworkCut(const ClusterConfig& config, std::size_t network);
 

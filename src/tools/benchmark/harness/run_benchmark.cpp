@@ -79,11 +79,13 @@ Result<BenchmarkResult> run_benchmark(const BenchmarkOptions& options,
                           : create_cluster(directory, options, media_directory, media_guard);
   if (!config) return tl::unexpected(config.error());
   const auto& rig = config->rig;
-  progress.print_event(fmt::format(
-      "{} {} voters, {} players for {} surfaces and a sink at {} fps{}; seed {}",
-      options.uses_running_rig() ? "Playing random clips on" : "Starting", rig.voter_count,
-      rig.surfaces.size() * kSlotCount, rig.surfaces.size(), format_frame_rate(rig.frame_rate),
-      options.clock_offsets ? ", with clock offsets" : "", options.seed));
+  progress.print_event(
+      fmt::format("{} {} voters, {} players for {} surfaces and {} at {} fps{}; seed {}",
+                  options.uses_running_rig() ? "Playing random clips on" : "Starting",
+                  rig.voter_count, rig.surfaces.size() * kSlotCount, rig.surfaces.size(),
+                  rig.has_sink_pairs() ? fmt::format("{} sinks", rig.sink_count) : "a sink",
+                  format_frame_rate(rig.frame_rate),
+                  options.clock_offsets ? ", with clock offsets" : "", options.seed));
   try {
     auto run_options = options;
     run_options.keep_directory = directory;

@@ -69,7 +69,7 @@ ClusterStatus SupervisedCluster::wait_until_healthy() {
 }
 
 ClusterStatus SupervisedCluster::fetch_sink_status() const {
-  return unwrap_result(client_.fetch_status(get_rig().get_arbiter()));
+  return unwrap_result(client_.fetch_sink_status());
 }
 
 MediaStatus SupervisedCluster::fetch_media_status(NodeId player) const {
@@ -106,6 +106,12 @@ void SupervisedCluster::clear_data_directory(NodeId node) const {
   }
 }
 
+std::vector<double> SupervisedCluster::list_sink_cpu_shares() const {
+  std::vector<double> shares(sink_cpus_.size());
+  std::ranges::transform(sink_cpus_, shares.begin(), &CpuMeter::get_cpu_share);
+  return shares;
+}
+
 void SupervisedCluster::poll_cluster() {
   if (const auto exits = reap_exited_nodes(); !exits.empty()) {
     const auto& [node, description] = exits.front();
@@ -113,7 +119,8 @@ void SupervisedCluster::poll_cluster() {
                                          description, get_log_path(node).string()));
   }
   leader_cpu_.sample_process(get_pid(leader_));
-  sink_cpu_.sample_process(get_pid(get_rig().get_arbiter()));
+  for (std::size_t index = 0; index < sink_cpus_.size(); ++index)
+    sink_cpus_[index].sample_process(get_pid(get_rig().get_sink(index)));
   if (is_running_rig_) check_running_rig();
   if (progress_.is_status_due()) print_status();
 }
@@ -126,7 +133,7 @@ void SupervisedCluster::check_running_rig() {
 }
 
 void SupervisedCluster::print_status() {
-  const auto status = client_.fetch_status(get_rig().get_arbiter());
+  const auto status = client_.fetch_sink_status();
   if (!status || !status->show_frame) return;
   progress_.print_status(fmt::format(
       "frame {}, leader {}, {}/{} standbys, {} acknowledgements", status->show_frame->value,
@@ -147,6 +154,8 @@ Result<ClusterStatus> SupervisedCluster::check_health() const {
       return make_error("{} reports ready={}, {} healthy voters and {} standbys",
                         rig.get_node_name(node), status->ready, voter_count, standby_count);
     }
+    if (!status->has_redundant_sinks(rig))
+      return make_error("{} reports a sink that does not present", rig.get_node_name(node));
     // A leader that has just resumed can still report its old term.
     if (!rig.is_sink(node) && !statuses.empty() && status->term != statuses.front().term) {
       return make_error("the voters report different terms");

@@ -27,8 +27,8 @@ class SupervisedCluster : public LocalCluster {
 
   void sleep_until(LocalTime deadline);
   void sleep_for(Duration duration);
-  /// Waits until every voter is healthy and every surface has a standby.
-  /// In the result, the leader and term are a voter's and the frame and surfaces the sink's.
+  /// Waits until every voter and sink is healthy and every surface has a standby.
+  /// In the result, the leader and term are a voter's and the frame and surfaces a sink's.
   ClusterStatus wait_until_healthy();
   [[nodiscard]] ClusterStatus fetch_sink_status() const;
   /// The last report of `player` to the sink, or a default value if there is no recent one.
@@ -42,9 +42,12 @@ class SupervisedCluster : public LocalCluster {
   void kill_player(NodeId player);
   void clear_data_directory(NodeId node) const;
 
-  void reset_cpu_meters() { leader_cpu_ = sink_cpu_ = {}; }
+  void reset_cpu_meters() {
+    leader_cpu_ = {};
+    std::ranges::fill(sink_cpus_, CpuMeter());
+  }
   [[nodiscard]] double get_leader_cpu_share() const { return leader_cpu_.get_cpu_share(); }
-  [[nodiscard]] double get_sink_cpu_share() const { return sink_cpu_.get_cpu_share(); }
+  [[nodiscard]] std::vector<double> list_sink_cpu_shares() const;
 
  private:
   [[nodiscard]] const Rig& get_rig() const { return get_config().rig; }
@@ -62,7 +65,7 @@ class SupervisedCluster : public LocalCluster {
   /// As of the last `wait_until_healthy`.
   NodeId leader_;
   CpuMeter leader_cpu_;
-  CpuMeter sink_cpu_;
+  std::vector<CpuMeter> sink_cpus_{get_rig().sink_count};
 };
 
 }  // namespace cuelock

@@ -40,15 +40,17 @@ void HeartbeatSender::send_until(LocalTime deadline) {
 }
 
 void HeartbeatSender::poll() {
-  const auto sink = context_.rig.get_first_sink();
-  if (++message_count_ % 2 == 1) {
-    context_.send_message(sink, PlayerReport{}, Delivery::kUrgent);
-    return;
-  }
+  ++message_count_;
   const MediaStatus status{.version = context_.rig.media_version,
                            .verified_bytes = message_count_,
                            .total_bytes = message_count_};
-  context_.send_message(sink, MediaReport{{{context_.id, status}}}, Delivery::kDeferred);
+  for (const NodeId sink : context_.rig.list_sinks(context_.rig.get_surface(context_.id))) {
+    if (message_count_ % 2 == 1) {
+      context_.send_message(sink, PlayerReport{}, Delivery::kUrgent);
+    } else {
+      context_.send_message(sink, MediaReport{{{context_.id, status}}}, Delivery::kDeferred);
+    }
+  }
 }
 
 }  // namespace cuelock

@@ -29,6 +29,10 @@ std::string format_headline_figures(const BenchmarkResult& result) {
                         result.spurious_election_costs.size(),
                         fmt::join(result.spurious_election_costs, ", "));
   }
+  if (const auto& exclusions = result.exclusions) {
+    text += fmt::format("Sink exclusions  {}; {} without an injected fault\n",
+                        exclusions->total_count, exclusions->spurious_count);
+  }
   if (const auto& clock = result.clock) {
     text +=
         fmt::format("Show clock       known within {:.2f} ms, so {:.2f}% to {:.2f}% were on time\n",
@@ -41,7 +45,8 @@ std::string format_headline_figures(const BenchmarkResult& result) {
                   static_cast<double>(result.usage->player_peak_rss_kb) / kKibPerMib,
                   100 * result.usage->player_cpu_share);
   text += fmt::format("Leader, sink     {:.1f}% and {:.1f}% of a core\n",
-                      100 * result.usage->leader_cpu_share, 100 * result.usage->sink_cpu_share);
+                      100 * result.usage->leader_cpu_share,
+                      100 * std::ranges::max(result.usage->sink_cpu_shares));
   text += fmt::format("Host stalls      {} ms{}\n", result.stall_duration / 1ms,
                       result.real_time_priority
                           ? ""
@@ -61,6 +66,11 @@ Figure make_figure(std::string_view key, Duration duration) {
 
 Figure make_decimal_figure(std::string_view key, double value, int decimal_count) {
   return {.key = std::string(key), .value = fmt::format("{:.{}f}", value, decimal_count)};
+}
+
+Figure make_worst_time_figure(std::string_view key, const CueStatistics& cues, const Rig& rig) {
+  return make_figure(key, std::chrono::round<Duration>(cues.max_cue_to_screen_frames *
+                                                       rig.frame_rate.get_period()));
 }
 
 Figure make_memory_figure(std::string_view key, std::int64_t size_kb) {
@@ -90,11 +100,16 @@ std::vector<Figure> list_figures(const BenchmarkResult& result) {
       make_figure("stall_ms", result.stall_duration / 1ms),
       make_figure("elections", result.election_count)};
   if (const auto& usage = result.usage) {
-    figures.insert(figures.end(),
-                   {make_memory_figure("player_rss_mb", usage->player_peak_rss_kb),
-                    make_decimal_figure("player_cpu_pct", 100 * usage->player_cpu_share, 2),
-                    make_decimal_figure("leader_cpu_pct", 100 * usage->leader_cpu_share, 1),
-                    make_decimal_figure("sink_cpu_pct", 100 * usage->sink_cpu_share, 1)});
+    figures.insert(
+        figures.end(),
+        {make_memory_figure("player_rss_mb", usage->player_peak_rss_kb),
+         make_decimal_figure("player_cpu_pct", 100 * usage->player_cpu_share, 2),
+         make_decimal_figure("leader_cpu_pct", 100 * usage->leader_cpu_share, 1),
+         make_decimal_figure("sink_cpu_pct", 100 * std::ranges::max(usage->sink_cpu_shares), 1)});
+    const auto& shares = usage->sink_cpu_shares;
+    for (std::size_t index = 0; shares.size() > 1 && index < shares.size(); ++index)
+      figures.push_back(
+          make_decimal_figure(fmt::format("sink{}_cpu_pct", index), 100 * shares[index], 1));
   }
   if (const auto& clock = result.clock) {
     figures.insert(figures.end(),
@@ -109,6 +124,10 @@ std::vector<Figure> list_figures(const BenchmarkResult& result) {
            "spurious_per_h",
            costs.empty() ? 0 : static_cast<double>(std::ssize(costs) * 1.0h / result.duration), 1),
        make_figure("spurious_frames", costs.empty() ? 0 : std::ranges::max(costs))});
+  if (const auto& exclusions = result.exclusions) {
+    figures.insert(figures.end(), {make_figure("exclusions", exclusions->total_count),
+                                   make_figure("spurious_exclusions", exclusions->spurious_count)});
+  }
   figures.insert(figures.end(), result.scenario_figures.begin(), result.scenario_figures.end());
   return figures;
 }

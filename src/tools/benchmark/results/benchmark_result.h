@@ -18,7 +18,7 @@ struct ProcessUsage {
   std::int64_t player_peak_rss_kb = 0;
   double player_cpu_share = 0;
   double leader_cpu_share = 0;
-  double sink_cpu_share = 0;
+  std::vector<double> sink_cpu_shares;  ///< By Rig::get_sink_index.
 };
 
 /// Of the estimate of the show clock, and so of every cue-to-screen time.
@@ -27,6 +27,13 @@ struct ClockAccuracy {
   /// The share on time at the two ends of that bound.
   double min_on_time_percent = 0;
   double max_on_time_percent = 0;
+};
+
+/// Of the members that rounds have removed.
+struct ExclusionCounts {
+  std::int64_t total_count = 0;
+  /// No injected fault affected that sink.
+  std::int64_t spurious_count = 0;
 };
 
 struct BenchmarkResult {
@@ -49,6 +56,8 @@ struct BenchmarkResult {
   std::optional<ProcessUsage> usage;
   /// Set for a running rig.
   std::optional<ClockAccuracy> clock;
+  /// Set for a rig with sink pairs.
+  std::optional<ExclusionCounts> exclusions;
   std::vector<Figure> scenario_figures;
 
   void add_figures(const std::vector<Figure>& figures) {
@@ -64,6 +73,9 @@ struct BenchmarkResult {
 /// In milliseconds.
 [[nodiscard]] Figure make_figure(std::string_view key, Duration duration);
 [[nodiscard]] Figure make_decimal_figure(std::string_view key, double value, int decimal_count);
+/// The longest time from the intended send time of one of `cues` to its frame, in milliseconds.
+[[nodiscard]] Figure make_worst_time_figure(std::string_view key, const CueStatistics& cues,
+                                            const Rig& rig);
 /// In MiB.
 [[nodiscard]] Figure make_memory_figure(std::string_view key, std::int64_t size_kb);
 /// Appends `takeovers` and `max_blank_ticks` to the scenario's figures.

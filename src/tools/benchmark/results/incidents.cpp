@@ -53,6 +53,44 @@ std::int64_t count_reschedules(const Log& log, LogIndex after_index) {
   return count;
 }
 
+std::vector<Exclusion> list_exclusions(const Log& log, LogIndex after_index,
+                                       const TickSummaries& ticks) {
+  std::vector<Exclusion> exclusions;
+  std::vector<SinkMember> members;
+  for (auto index = log.get_base().index + 1; index <= log.get_last_index(); ++index) {
+    const auto operation = decode_entry(log.get_entry(index));
+    const auto* reschedule = std::get_if<Reschedule>(&operation);
+    if (reschedule == nullptr || !reschedule->sinks) continue;
+    const auto tick = ticks.lower_bound(reschedule->decision_frame);
+    for (const SinkMember& former : std::exchange(members, reschedule->sinks->members)) {
+      const SinkMember* member = reschedule->sinks->find_member(former.sink);
+      if ((member == nullptr || member->id != former.id) && index > after_index &&
+          tick != ticks.end())
+        exclusions.push_back({former.sink, tick->second.nominal_start});
+    }
+  }
+  return exclusions;
+}
+
+std::vector<std::string> list_missing_exclusions(std::span<const Exclusion> exclusions,
+                                                 std::span<const InjectedFault> faults,
+                                                 const Rig& rig) {
+  std::vector<std::string> descriptions;
+  for (const InjectedFault& fault : faults) {
+    for (const NodeId node : fault.nodes) {
+      if (!fault.excludes_sinks || !rig.is_sink(node) ||
+          std::ranges::any_of(exclusions, [&](const Exclusion& exclusion) {
+            return exclusion.sink == node &&
+                   exclusion.is_caused_by(fault, rig.frame_rate.get_period());
+          }))
+        continue;
+      descriptions.push_back(
+          fmt::format("the exclusion of {} after {}", rig.get_node_name(node), fault.description));
+    }
+  }
+  return descriptions;
+}
+
 std::vector<std::int64_t> list_spurious_election_costs(std::span<const LogPosition> term_starts,
                                                        std::span<const InjectedFault> faults,
                                                        std::span<const ClientAttempt> attempts,

@@ -70,6 +70,11 @@ class PhaseTable {
     stamped_.add_delay(sample, stamp_time);
     committed_.add_delay(sample, traces_.find_time(voters_, kCommitted, sample.index));
     released_.add_delay(sample, release_time);
+    if (rig_.has_sink_pairs()) {
+      held_by_sinks_.add_delay(sample, find_last_sink_time(kMemberHeld, sample.index));
+      proposed_.add_delay(sample, traces_.find_time(sinks_, kProposed, sample.index));
+      released_by_sinks_.add_delay(sample, find_last_sink_time(kReleased, sample.index));
+    }
     decided_.add_delay(sample, decision_time);
     acknowledged_.add_delay(sample, sample.acknowledged_at);
     if (const auto adoptions = list_reports(kAdoptionReceived, sample.index, decision_time);
@@ -103,11 +108,10 @@ class PhaseTable {
     auto followers = voters_;
     std::erase(followers, leader);
     auto text = format_phases() + format_last_surfaces();
-    const std::vector<std::pair<std::string_view, std::vector<NodeId>>> roles{
-        {"sink", sinks_},
-        {"leader", {leader}},
-        {"follower", followers},
-        {"player", rig_.list_nodes(Role::kPlayer)}};
+    std::vector<std::pair<std::string, std::vector<NodeId>>> roles{
+        {"leader", {leader}}, {"follower", followers}, {"player", rig_.list_nodes(Role::kPlayer)}};
+    for (const NodeId sink : sinks_ | std::views::reverse)
+      roles.insert(roles.begin(), {rig_.get_node_name(sink), {sink}});
     text += "Until 90% hold, %  receiving computing sending waiting\n";
     for (const auto& [name, nodes] : roles) text += format_activities(name, nodes);
     text += "Datagrams per node and tick, in/out\n";
@@ -116,6 +120,13 @@ class PhaseTable {
   }
 
  private:
+  [[nodiscard]] ShowTime find_last_sink_time(TraceEvent event, LogIndex index) const {
+    auto time = ShowTime::min();
+    for (const NodeId sink : sinks_)
+      time = std::max(time, traces_.find_time({&sink, 1}, event, index));
+    return time;
+  }
+
   /// The first report of each surface that has covered `index` by `deadline`, in order of arrival.
   [[nodiscard]] std::vector<SurfaceReport> list_reports(TraceEvent event, LogIndex index,
                                                         ShowTime deadline) const {
@@ -162,8 +173,9 @@ class PhaseTable {
     auto text =
         fmt::format("Round trip {:.2f} ms, sync {:.2f} ms\n{:<18}{:>7}{:>7}{:>7}{:>7}{:>8}\n",
                     round_trip, sync_time, "Phase, ms", "p50", "p99", "max", "limit", "samples");
-    for (const auto* phase : {&stamped_, &committed_, &held_by_half_, &held_by_most_,
-                              &held_by_last_, &released_, &adopted_, &decided_, &acknowledged_}) {
+    for (const auto* phase :
+         {&stamped_, &committed_, &held_by_half_, &held_by_most_, &held_by_last_, &held_by_sinks_,
+          &proposed_, &released_, &released_by_sinks_, &adopted_, &decided_, &acknowledged_}) {
       if (phase->delays.empty()) continue;
       const auto [p50, p99, max] = compute_percentiles(phase->delays);
       text += fmt::format("{:<18}{:7.1f}{:7.1f}{:7.1f}{:7.1f}{:8}\n", phase->name,
@@ -252,10 +264,15 @@ class PhaseTable {
   CuePhase held_by_half_{"Held by half", 3};
   CuePhase held_by_most_{"Held by 90%", 3};
   CuePhase held_by_last_{"Held by the last", 3};
-  CuePhase released_{"Released", 3, 1};
-  CuePhase adopted_{"Last confirmation", 5, 1};
-  CuePhase decided_{"Outcome sent", 5, 1};
-  CuePhase acknowledged_{"Acknowledged", 6, 1};
+  CuePhase held_by_sinks_{"Held by all sinks", 2};
+  CuePhase proposed_{"Proposed", 3, 1};
+  /// A proposal travels from the arbiter to the witness.
+  const int latch_hop_count_ = rig_.has_sink_pairs() ? 1 : 0;
+  CuePhase released_{rig_.has_sink_pairs() ? "Latched" : "Released", 3 + latch_hop_count_, 1};
+  CuePhase released_by_sinks_{"Known to all sinks", 5, 1};
+  CuePhase adopted_{"Last confirmation", 5 + latch_hop_count_, 1};
+  CuePhase decided_{"Outcome sent", 5 + latch_hop_count_, 1};
+  CuePhase acknowledged_{"Acknowledged", 6 + latch_hop_count_, 1};
 
   HoldPath median_path_;
   HoldPath last_path_;

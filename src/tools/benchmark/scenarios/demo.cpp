@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 
 #include "benchmark/scenarios/show_steps.h"
 #include "system/clock.h"
@@ -34,15 +33,16 @@ std::size_t choose_surface_count(std::size_t core_count) {
 }
 
 BenchmarkResult run_demo_show(Benchmark& benchmark, Duration duration) {
-  constexpr std::array kSteps{fire_list_cues,          send_instant_bursts,   send_spread_burst,
-                              send_duplicate_requests, stall_primary,         kill_primary_in_fade,
-                              kill_leader_in_burst,    restart_empty_standby, stop_voter_majority};
+  std::vector steps{fire_list_cues,          send_instant_bursts,   send_spread_burst,
+                    send_duplicate_requests, stall_primary,         kill_primary_in_fade,
+                    kill_leader_in_burst,    restart_empty_standby, stop_voter_majority};
+  if (benchmark.get_rig().has_sink_pairs()) steps.push_back(kill_sink_in_burst);
   benchmark.get_progress().print_event(
       fmt::format("The show is running; {} consoles send {} cues per second",
                   benchmark.get_options().console_count, 1s / kCueInterval));
-  const auto step_interval = duration / (std::ssize(kSteps) + 1);
+  const auto step_interval = duration / (std::ssize(steps) + 1);
   auto step_start = read_slewed_clock() + step_interval;
-  for (const auto run_step : kSteps) {
+  for (const auto run_step : steps) {
     send_cues_until(benchmark, step_start);
     run_step(benchmark);
     step_start += step_interval;

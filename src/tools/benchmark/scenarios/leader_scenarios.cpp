@@ -29,7 +29,7 @@ void inject_fault(Benchmark& benchmark, LeaderFault fault, NodeId leader, LocalT
   set_thread_priority(Priority::kSink);  // A burst can keep every core busy.
   std::optional<NetworkCut> cut;
   if (const auto direction = get_cut_direction(fault))
-    cut.emplace(cluster.get_config(), VoterSet().set(leader.value), *direction);
+    cut.emplace(cluster.get_config(), std::vector{leader}, *direction);
   cluster.sleep_until(time);
   if (cut) cut->start_cut();
   if (fault == LeaderFault::kPause) cluster.signal_node(leader, SIGSTOP);
@@ -98,9 +98,7 @@ BenchmarkResult run_leader_trials(Benchmark& benchmark, LeaderFault fault) {
       make_figure("gap_max_ms", stream_gap.max),
       make_figure("burst_gap_p50_ms", burst_gap.p50),
       make_figure("burst_gap_max_ms", burst_gap.max),
-      make_figure("screen_max_ms", std::chrono::duration_cast<Duration>(
-                                       result.cues.max_cue_to_screen_frames *
-                                       benchmark.get_rig().frame_rate.get_period())),
+      make_worst_time_figure("screen_max_ms", result.cues, benchmark.get_rig()),
       make_decimal_figure("burst_max_frames", bursts.max_cue_to_screen_frames, 2),
       make_figure("burst_refusals", bursts.refusal_count),
       make_figure("refusals", result.cues.refusal_count)};

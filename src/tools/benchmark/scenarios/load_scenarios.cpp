@@ -24,31 +24,43 @@ constexpr Duration kNetworkCutInterval = 500ms;
 constexpr Duration kNetworkCutDuration = 300ms;
 constexpr std::size_t kCutsPerBurst = 5;
 
+struct SinkCounters {
+  double received_count = 0;
+  double sent_count = 0;
+  double cpu_seconds = 0;
+  /// Of `received_count` and `sent_count`, with their copies on a second network.
+  double packet_count = 0;
+};
+
 struct LoadSample {
   ShowFrame frame;
   LogIndex last_index;
-  double received_count = 0;
-  double sent_count = 0;
-  /// Of `received_count` and `sent_count`, with their copies on a second network.
-  double packet_count = 0;
+  /// Of the sinks that have answered.
+  std::map<NodeId, SinkCounters> sinks;
   /// Of the load generator's host.
   CoreTimes core_times;
 };
 
 LoadSample fetch_load_sample(const ClusterConfig& config) {
-  const auto& sink = config.get_node(config.rig.get_first_sink());
-  const auto metrics = unwrap_result(ClusterClient(config).fetch_metrics(sink.id));
-  const auto received_count = sum_metric(metrics, "cuelock_datagrams_received_total");
-  const auto sent_count = sum_metric(metrics, "cuelock_datagrams_sent_total");
-  return {.frame = ShowFrame(std::llround(sum_metric(metrics, "cuelock_show_frame"))),
-          .last_index = LogIndex(std::llround(sum_metric(metrics, "cuelock_last_index"))),
-          .received_count = received_count,
-          .sent_count = sent_count,
-          .packet_count = sink.second_host.empty()
-                              ? received_count + sent_count
-                              : sum_metric(metrics, "cuelock_network_datagrams_received_total") +
-                                    (2 * sent_count),
-          .core_times = read_core_times()};
+  LoadSample sample;
+  for (const NodeId sink : config.rig.list_sinks()) {
+    const auto metrics = ClusterClient(config).fetch_metrics(sink);
+    if (!metrics) continue;
+    sample.frame =
+        std::max(sample.frame, ShowFrame(std::llround(sum_metric(*metrics, "cuelock_show_frame"))));
+    sample.last_index = std::max(
+        sample.last_index, LogIndex(std::llround(sum_metric(*metrics, "cuelock_last_index"))));
+    auto& counters = sample.sinks[sink] = {sum_metric(*metrics, "cuelock_datagrams_received_total"),
+                                           sum_metric(*metrics, "cuelock_datagrams_sent_total"),
+                                           sum_metric(*metrics, "cuelock_cpu_seconds_total")};
+    counters.packet_count = config.get_node(sink).second_host.empty()
+                                ? counters.received_count + counters.sent_count
+                                : sum_metric(*metrics, "cuelock_network_datagrams_received_total") +
+                                      (2 * counters.sent_count);
+  }
+  if (sample.sinks.empty()) throw std::runtime_error("no sink has returned its metrics");
+  sample.core_times = read_core_times();
+  return sample;
 }
 
 /// Sends one load, and adds the figures of the cue path to the result.
@@ -79,6 +91,8 @@ class LoadMeasurement {
                                          std::bind_front(&LoadMeasurement::observe_request, this));
     result.add_figures(list_cue_figures(result));
     result.add_figures(list_rig_figures(result));
+    for (const auto& [sink, counters] : end_.sinks)
+      result.add_figures(list_sink_figures(sink, counters, !result.usage));
     return result;
   }
 
@@ -112,35 +126,49 @@ class LoadMeasurement {
 
   [[nodiscard]] std::vector<Figure> list_cue_figures(const BenchmarkResult& result) const {
     const auto& cues = result.cues;
-    const auto worst_time = cues.max_cue_to_screen_frames * rig_.frame_rate.get_period();
     return {
         make_decimal_figure("on_frame_pct",
                             cues.compute_percent(cues.acknowledged_count - cues.deferred_count), 2),
-        make_figure("worst_ms", std::chrono::round<Duration>(worst_time)),
+        make_worst_time_figure("worst_ms", cues, rig_),
         make_decimal_figure("ran_per_s", compute_execution_rate(), 0),
         make_figure("deferred", cues.deferred_count), make_figure("refused", cues.refused_count)};
   }
 
   [[nodiscard]] std::vector<Figure> list_rig_figures(const BenchmarkResult& result) const {
-    const auto surface_tick_count = static_cast<double>(
-        std::max<std::int64_t>(end_.frame - start_.frame, 1) * std::ssize(rig_.surfaces));
-    const FractionalSeconds duration =
-        std::max<std::int64_t>(end_.frame - start_.frame, 1) * rig_.frame_rate.get_period();
     const auto steal_time = end_.core_times.steal_time - start_.core_times.steal_time;
     const auto total_time = end_.core_times.total_time - start_.core_times.total_time;
-    return {make_figure("blanks", blank_count_),
-            make_figure("takeovers", takeover_count_),
+    return {make_figure("blanks", blank_count_), make_figure("takeovers", takeover_count_),
             make_figure("reschedules", result.reschedule_count),
-            make_decimal_figure(
-                "sink_in", (end_.received_count - start_.received_count) / surface_tick_count, 2),
-            make_decimal_figure("sink_out",
-                                (end_.sent_count - start_.sent_count) / surface_tick_count, 2),
-            make_decimal_figure("sink_packets_per_s",
-                                (end_.packet_count - start_.packet_count) / duration.count(), 0),
             make_decimal_figure("steal_pct",
                                 100.0 * static_cast<double>(steal_time) /
                                     static_cast<double>(std::max<std::int64_t>(total_time, 1)),
                                 1)};
+  }
+
+  /// Empty if the counters of `sink` do not span the load.
+  [[nodiscard]] std::vector<Figure> list_sink_figures(NodeId sink, const SinkCounters& end,
+                                                      bool includes_cpu) const {
+    if (!start_.sinks.contains(sink) || start_.sinks.at(sink).sent_count > end.sent_count)
+      return {};
+    const SinkCounters& start = start_.sinks.at(sink);
+    const auto prefix =
+        rig_.has_sink_pairs() ? fmt::format("sink{}", rig_.get_sink_index(sink)) : "sink";
+    const auto tick_count = std::max<std::int64_t>(end_.frame - start_.frame, 1);
+    const auto surface_tick_count = static_cast<double>(
+        tick_count * std::ssize(rig_.get_pair_surfaces(rig_.get_pair(sink)).to_vector()));
+    std::vector figures{
+        make_decimal_figure(prefix + "_in",
+                            (end.received_count - start.received_count) / surface_tick_count, 2),
+        make_decimal_figure(prefix + "_out",
+                            (end.sent_count - start.sent_count) / surface_tick_count, 2)};
+    const FractionalSeconds duration = tick_count * rig_.frame_rate.get_period();
+    figures.push_back(make_decimal_figure(
+        prefix + "_packets_per_s", (end.packet_count - start.packet_count) / duration.count(), 0));
+    if (includes_cpu) {
+      figures.push_back(make_decimal_figure(
+          prefix + "_cpu_pct", 100 * (end.cpu_seconds - start.cpu_seconds) / duration.count(), 1));
+    }
+    return figures;
   }
 
   Benchmark& benchmark_;

@@ -34,6 +34,17 @@ enum class LeaderFault : std::uint8_t {
 };
 [[nodiscard]] BenchmarkResult run_leader_trials(Benchmark& benchmark, LeaderFault fault);
 
+// pair_scenarios.cpp
+enum class FaultKind : std::uint8_t { kKill, kPause, kCut, kOnlySends, kOnlyReceives, kLoss };
+struct PairFault {
+  FaultKind kind{};
+  /// Otherwise it affects one sink.
+  bool affects_rack = false;
+  bool is_repeated = false;
+};
+[[nodiscard]] BenchmarkResult run_pair_trials(Benchmark& benchmark, PairFault fault);
+[[nodiscard]] BenchmarkResult run_show_traffic(Benchmark& benchmark);
+
 // overload_scenarios.cpp
 [[nodiscard]] BenchmarkResult run_sustained_rate(Benchmark& benchmark);
 [[nodiscard]] BenchmarkResult run_console_flood(Benchmark& benchmark);

@@ -18,6 +18,18 @@ BenchmarkResult run_leader_fault(Benchmark& benchmark) {
   return run_leader_trials(benchmark, kFault);
 }
 
+template <PairFault kFault>
+constexpr Scenario make_pair_scenario(std::string_view name, std::string_view description) {
+  return {.name = name,
+          .description = description,
+          .run_script = [](Benchmark& benchmark) { return run_pair_trials(benchmark, kFault); },
+          .injects_faults = true,
+          .min_voter_count = 3,
+          .min_sink_count = 2,
+          .cuts_network = kFault.kind != FaultKind::kPause,
+          .cue_rate = 200};
+}
+
 void run_primary_kill_trial(Benchmark& benchmark) {
   auto& cluster = benchmark.get_cluster();
   const auto surface = benchmark.get_workload().draw_surface();
@@ -128,6 +140,28 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      .injects_faults = true,
      .min_voter_count = 3,
      .cuts_network = true},
+    {.name = "show_traffic",
+     .description = "200 cues/s, a burst per second and moving faders, to two voters (50 s)",
+     .run_script = run_show_traffic,
+     .only_sends_cues = true,
+     .duration_seconds = 50,
+     .cue_rate = 200},
+    make_pair_scenario<{FaultKind::kKill}>("sink_kill",
+                                           "Each sink is cut off and killed in that traffic"),
+    make_pair_scenario<{FaultKind::kPause}>("sink_pause", "SIGSTOP to each sink"),
+    make_pair_scenario<{.kind = FaultKind::kPause, .is_repeated = true}>(
+        "sink_repeated_pause", "Each sink stalls repeatedly, for 2 to 80 ms"),
+    make_pair_scenario<{FaultKind::kOnlySends}>("sink_only_sends", "Each sink receives nothing"),
+    make_pair_scenario<{FaultKind::kOnlyReceives}>("sink_only_receives",
+                                                   "Each sink's packets are lost"),
+    make_pair_scenario<{.kind = FaultKind::kKill, .affects_rack = true}>(
+        "rack_kill", "Each rack is cut off and killed, and loses its markers"),
+    make_pair_scenario<{.kind = FaultKind::kCut, .affects_rack = true}>("rack_isolation",
+                                                                        "Each rack is cut off"),
+    make_pair_scenario<{.kind = FaultKind::kCut, .affects_rack = true, .is_repeated = true}>(
+        "rack_flapping", "Each rack is cut off repeatedly"),
+    make_pair_scenario<{.kind = FaultKind::kLoss, .affects_rack = true}>(
+        "rack_loss", "Each rack loses 20% of its packets"),
     {.name = "go_protocols",
      .description = "GO through HTTP, WebSocket, OSC and MSC, alone and beside 16 faders",
      .run_script = run_go_protocols},
@@ -231,6 +265,7 @@ Result<std::vector<Scenario>> select_scenarios(const std::vector<std::string>& n
     for (const auto& [option, count, minimum] :
          {std::tuple{"--surfaces", options.cluster.surface_count, scenario.min_surface_count},
           std::tuple{"--voters", options.cluster.voter_count, scenario.min_voter_count},
+          std::tuple{"--sinks", options.cluster.sink_count, scenario.min_sink_count},
           std::tuple{"--consoles", options.console_count, scenario.min_console_count}}) {
       if (count >= minimum) continue;
       return make_error("{} is {}; scenario {} needs at least {}", option, count, scenario.name,

@@ -14,6 +14,7 @@ struct Scenario {
   BenchmarkResult (*run_script)(Benchmark&) = nullptr;
   bool injects_faults = false;
   std::size_t min_voter_count = 1;
+  std::size_t min_sink_count = 1;
   std::size_t min_surface_count = 1;
   std::size_t min_console_count = 1;
   /// It raises a smaller --networks.
@@ -33,8 +34,8 @@ struct Scenario {
 [[nodiscard]] std::span<const Scenario> list_scenarios();
 
 /// The scenarios in `names`, or the default set if it is empty. Fails on an unknown or repeated
-/// name, and if a scenario needs more voters, surfaces or consoles than `options` has, or a cluster
-/// of its own.
+/// name, and if a scenario needs more voters, sinks, surfaces or consoles than `options` has, or a
+/// cluster of its own.
 [[nodiscard]] Result<std::vector<Scenario>> select_scenarios(const std::vector<std::string>& names,
                                                              const BenchmarkOptions& options);
 

@@ -17,8 +17,8 @@ constexpr Duration kGoInterval = 150ms;
 constexpr Duration kPrimaryStallDuration = 400ms;
 constexpr Duration kFadeDuration = 3s;
 constexpr Duration kKillDelayInFade = 500ms;
-/// The leader is killed in the middle of this burst, with cues at every step of the cue path.
-constexpr Duration kLeaderKillBurstDuration = 100ms;
+/// A node is killed in the middle of this burst, with cues at every step of the cue path.
+constexpr Duration kKillBurstDuration = 100ms;
 constexpr Duration kCutOffDuration = 1s;
 constexpr Duration kCutOffDelayInBurst = 200ms;
 constexpr int kCutOffCueCount = 5;
@@ -164,8 +164,8 @@ void kill_leader_in_burst(Benchmark& benchmark) {
   const auto before = cluster.wait_until_healthy();
   const auto leader = before.leader.value();
   print_event(benchmark, "Fault: leader {} is killed in a burst", rig.get_node_name(leader));
-  const auto burst = start_burst(benchmark, kLeaderKillBurstDuration);
-  cluster.kill_node_at(leader, burst.start + (kLeaderKillBurstDuration / 2));
+  const auto burst = start_burst(benchmark, kKillBurstDuration);
+  cluster.kill_node_at(leader, burst.start + (kKillBurstDuration / 2));
   benchmark.wait_for_replies();
 
   cluster.start_node(leader);
@@ -173,6 +173,27 @@ void kill_leader_in_burst(Benchmark& benchmark) {
   print_event(benchmark, "       {} is the leader; {} has restarted and caught up",
               rig.get_node_name(after.leader.value()), rig.get_node_name(leader));
   benchmark.record_fault({"a killed leader", {start, read_slewed_clock()}, after.term});
+}
+
+void kill_sink_in_burst(Benchmark& benchmark) {
+  auto& cluster = benchmark.get_cluster();
+  const auto& rig = benchmark.get_rig();
+  const auto start = read_slewed_clock();
+  const auto sink = cluster.wait_until_healthy().arbiter.value();
+  print_event(benchmark, "Fault: {}, the arbiter, is killed in a burst", rig.get_node_name(sink));
+  const auto burst = start_burst(benchmark, kKillBurstDuration);
+  cluster.kill_node_at(sink, burst.start + (kKillBurstDuration / 2));
+  benchmark.wait_for_replies();
+
+  cluster.start_node(sink);
+  const auto after = cluster.wait_until_healthy();
+  print_event(benchmark, "       {} is the arbiter; {} has restarted and presents again",
+              rig.get_node_name(after.arbiter.value()), rig.get_node_name(sink));
+  benchmark.record_fault({.description = "a killed sink",
+                          .interval = {start, read_slewed_clock()},
+                          .final_term = after.term,
+                          .nodes = {sink},
+                          .excludes_sinks = true});
 }
 
 void restart_empty_standby(Benchmark& benchmark) {
@@ -242,7 +263,9 @@ void cut_off_minority(Benchmark& benchmark) {
   const auto minority = select_minority(benchmark.get_rig(), leader);
   print_event(benchmark, "Fault: {} voters, including leader {}, are cut off for {} s in a burst",
               minority.count(), benchmark.get_rig().get_node_name(leader), kCutOffDuration / 1s);
-  NetworkCut cut(benchmark.get_config(), minority);
+  auto voters = benchmark.get_rig().list_nodes(Role::kVoter);
+  std::erase_if(voters, [&](NodeId voter) { return !minority.test(voter.value); });
+  NetworkCut cut(benchmark.get_config(), voters);
   cluster.sleep_until(start_burst(benchmark, 1s).start + kCutOffDelayInBurst);
   cut.start_cut();
   TimeInterval interval{.start = read_slewed_clock()};

@@ -15,6 +15,8 @@ void send_duplicate_requests(Benchmark& benchmark);
 void stall_primary(Benchmark& benchmark);
 void kill_primary_in_fade(Benchmark& benchmark);
 void kill_leader_in_burst(Benchmark& benchmark);
+/// Requires sink pairs.
+void kill_sink_in_burst(Benchmark& benchmark);
 void restart_empty_standby(Benchmark& benchmark);
 void stop_voter_majority(Benchmark& benchmark);
 /// Requires `enter_private_network`.

@@ -7,6 +7,7 @@
 #include <future>
 #include <thread>
 
+#include "benchmark/load/fader_load.h"
 #include "benchmark/scenarios/scenario_scripts.h"
 #include "osc/osc_codec.h"
 #include "system/clock.h"
@@ -23,7 +24,6 @@ constexpr std::size_t kWideArrayCueCount = 3000;
 /// An array of that size takes longer, so the probes and the panic meet it.
 constexpr Duration kWideArrayDuration = 500ms;
 constexpr Duration kPanicOffset = 250ms;
-constexpr Duration kSweepInterval = Duration(1s) / 44;
 /// Such a bundle fits one packet.
 constexpr std::size_t kBundleMessageCount = 24;
 
@@ -131,7 +131,7 @@ void run_fader_phase(Benchmark& benchmark, NodeId voter, FaderPhase& phase) {
   auto sender = std::async(std::launch::async, [&] {
     for (auto& count = phase.sweep_count; read_slewed_clock() < phase.interval.end;) {
       phase.sweep(static_cast<float>(1 + (count++ % 8)) / 8);
-      std::this_thread::sleep_for(start + (count * kSweepInterval) - read_slewed_clock());
+      std::this_thread::sleep_for(start + (count * kFaderMoveInterval) - read_slewed_clock());
     }
   });
   cluster.sleep_until(phase.interval.end);
