@@ -52,7 +52,7 @@ class TickRecorder {
 
   virtual void record_tick(ClosedTick tick) = 0;
   /// Precedes the sink's ticks and holds in that epoch, also after a restart.
-  virtual void record_assertion(const EpochAssertion& /*assertion*/) {}
+  virtual void record_assertion(const EpochAssertion& assertion) = 0;
   /// True while ticks are being dropped, for example on a full disk.
   [[nodiscard]] virtual bool is_failing() const = 0;
 };

@@ -19,6 +19,12 @@ constexpr std::size_t kBlockOverheadBytes = kBlockHeaderBytes + sizeof(std::uint
 constexpr std::size_t kMaxPayloadBytes = std::size_t{64} << 20U;
 constexpr std::size_t kReadAheadBytes = std::size_t{1} << 20U;
 
+/// The flags of a block. Before version 4, it has only the first.
+constexpr std::uint64_t kMutedFlag = 1;
+constexpr std::uint64_t kInDoubtFlag = 2;
+constexpr std::uint64_t kSinkEpochFlag = 4;
+constexpr std::uint64_t kAssertionFlag = 8;
+
 /// A record is stored as those of its fields that differ from a prediction.
 enum Field : std::uint8_t {
   kPlayer,
@@ -158,9 +164,13 @@ std::optional<RecordedTick> decode_payload(std::string_view payload, std::uint32
   tick.presented_at = LocalTime(Duration(cursor.read_varint()));
   tick.lateness = Duration(cursor.read_varint());
   tick.release_index = LogIndex(cursor.read_varint());
-  tick.muted = version != kVersionWithoutMute && cursor.read_varint() != 0;
+  const std::uint64_t flags = version == kVersionWithoutMute ? 0 : cursor.read_varint();
+  tick.muted = (flags & kMutedFlag) != 0;
+  tick.is_in_doubt = (flags & kInDoubtFlag) != 0;
   if (version > kVersionWithoutDowntime)
     tick.downtime = {cursor.read_varint(), cursor.read_varint() != 0};
+  if ((flags & kSinkEpochFlag) != 0)
+    tick.sink_epoch = {Term(cursor.read_varint()), LogIndex(cursor.read_varint())};
   tick.records.reserve(context.players.size());
   for (Fields fields{}; !cursor.bytes.empty() && !cursor.exhausted;) {
     fields = decode_record(cursor, fields, tick.tick, context);
@@ -169,6 +179,8 @@ std::optional<RecordedTick> decode_payload(std::string_view payload, std::uint32
     tick.records.push_back(to_record(fields));
   }
   if (cursor.exhausted) return std::nullopt;
+  if ((flags & kAssertionFlag) != 0)
+    return RecordedTick{.assertion = EpochAssertion{tick.sink_epoch, tick.tick}};
   return recorded;
 }
 
@@ -194,7 +206,10 @@ std::string make_frame_log_header() {
 
 void encode_tick(const RecordedTick& recorded, FrameLogContext& context, std::string& output) {
   if (context.block_count == kKeyBlockInterval) context = {};
-  const ClosedTick& tick = recorded.tick;
+  const auto [epoch, first_tick] = recorded.assertion.value_or(EpochAssertion());
+  const ClosedTick asserted{.tick = first_tick, .sink_epoch = epoch};
+  const ClosedTick& tick = recorded.assertion ? asserted : recorded.tick;
+  const bool has_sink_epoch = tick.sink_epoch != SinkEpoch();
   std::string payload;
   append_varint(payload, context.block_count++);
   append_varint(payload, recorded.dropped_count);
@@ -202,9 +217,15 @@ void encode_tick(const RecordedTick& recorded, FrameLogContext& context, std::st
   append_varint(payload, tick.presented_at.time_since_epoch().count());
   append_varint(payload, tick.lateness.count());
   append_varint(payload, tick.release_index.value);
-  append_varint(payload, tick.muted ? 1 : 0);
+  append_varint(payload, (tick.muted ? kMutedFlag : 0) | (tick.is_in_doubt ? kInDoubtFlag : 0) |
+                             (has_sink_epoch ? kSinkEpochFlag : 0) |
+                             (recorded.assertion ? kAssertionFlag : 0));
   append_varint(payload, tick.downtime.tick_count);
   append_varint(payload, tick.downtime.clock_skipped ? 1 : 0);
+  if (has_sink_epoch) {
+    append_varint(payload, tick.sink_epoch.term.value);
+    append_varint(payload, tick.sink_epoch.index.value);
+  }
   Fields previous_record{};
   for (const ClassifiedRecord& classified : tick.records) {
     const Fields fields = to_fields(classified);

@@ -22,6 +22,8 @@ struct RecordedTick {
   ClosedTick tick;
   /// Ticks immediately before this one that the sink closed but could not store.
   std::int64_t dropped_count = 0;
+  /// If set, the block stores this instead of a tick.
+  std::optional<EpochAssertion> assertion;
 
   bool operator==(const RecordedTick&) const = default;
 };

@@ -119,6 +119,15 @@ std::optional<NodeId> find_assigned_node(const ClusterConfig& config, const Host
                                                                     : std::nullopt;
 }
 
+std::filesystem::path get_generation_directory(const ClusterConfig& config,
+                                               const NodeConfig& endpoint,
+                                               const HostAssignment& assignment) {
+  if (assignment.generation == 0) return endpoint.data_directory;
+  NodeConfig node = config.get_node(assignment.node);
+  move_node(config, endpoint, assignment, node);
+  return node.data_directory;
+}
+
 void apply_host_table(ClusterConfig& config, const HostTable& hosts) {
   const auto endpoints = list_endpoints(config);
   for (const auto& [id, node] : std::exchange(config.replaced_nodes, {})) {

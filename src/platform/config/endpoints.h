@@ -22,6 +22,11 @@ namespace cuelock {
 [[nodiscard]] std::optional<NodeId> find_assigned_node(const ClusterConfig& config,
                                                        const HostTable& hosts, NodeId endpoint);
 
+/// The data directory that `endpoint` has, or had, for the node and generation of `assignment`.
+[[nodiscard]] std::filesystem::path get_generation_directory(const ClusterConfig& config,
+                                                             const NodeConfig& endpoint,
+                                                             const HostAssignment& assignment);
+
 /// Sets `config.hosts`, and gives each node the address and the directories of its endpoint.
 void apply_host_table(ClusterConfig& config, const HostTable& hosts);
 

@@ -5,6 +5,7 @@
 #include <charconv>
 #include <map>
 
+#include "model/host_table.h"
 #include "system/files.h"
 
 namespace cuelock {
@@ -63,6 +64,20 @@ std::vector<fs::path> list_frame_logs(const fs::path& data_directory) {
     if (id > last_rotated) paths.push_back(path);
   }
   return paths;
+}
+
+fs::path get_former_host_directory(const fs::path& data_directory, std::int64_t generation) {
+  return data_directory / fmt::format("former-{}", generation);
+}
+
+std::vector<fs::path> list_recording_directories(const fs::path& data_directory) {
+  std::vector<fs::path> directories;
+  for (std::int64_t generation = 0; generation < kMaxHostGeneration; ++generation) {
+    if (auto path = get_former_host_directory(data_directory, generation); fs::exists(path))
+      directories.push_back(std::move(path));
+  }
+  directories.push_back(data_directory);
+  return directories;
 }
 
 void rotate_frame_logs(const fs::path& data_directory, std::uint64_t max_bytes) {

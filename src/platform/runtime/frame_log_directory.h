@@ -37,6 +37,13 @@ struct FrameLogId {
 [[nodiscard]] std::vector<std::filesystem::path> list_frame_logs(
     const std::filesystem::path& data_directory);
 
+/// Where a copy of a sink's data directory has the `frames` of an earlier host generation.
+[[nodiscard]] std::filesystem::path get_former_host_directory(
+    const std::filesystem::path& data_directory, std::int64_t generation);
+/// Those directories, oldest first, and then `data_directory`.
+[[nodiscard]] std::vector<std::filesystem::path> list_recording_directories(
+    const std::filesystem::path& data_directory);
+
 /// Removes the oldest parts until the rest has at most `max_bytes`. Throws std::system_error.
 void rotate_frame_logs(const std::filesystem::path& data_directory, std::uint64_t max_bytes);
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "runtime/scheduling.h"
+#include "system/clock.h"
 #include "system/files.h"
 #include "system/system_call.h"
 
@@ -16,6 +17,9 @@ namespace {
 /// Rotation removes one part at a time, and so keeps most of the budget in use.
 constexpr std::uint64_t kMinPartCount = 16;
 constexpr std::uint64_t kMaxPartBytes = 64U << 20U;
+
+/// A hung disk must not stop the tick thread.
+constexpr Duration kAssertionWriteTimeout = 1ms;
 
 bool is_deleted(const FileDescriptor& file) {
   struct stat status{};
@@ -33,19 +37,20 @@ class FrameLogWriter::RunFiles {
         budget_bytes_(budget_bytes),
         part_bytes_(std::min(budget_bytes / kMinPartCount, kMaxPartBytes)) {}
 
-  /// Returns false if the tick was dropped.
-  bool append_tick(RecordedTick recorded) {
-    recorded.dropped_count += dropped_count_;
+  /// Returns false if the block was dropped. The next tick repeats the epoch of an assertion.
+  bool append_block(RecordedTick recorded) {
+    if (!recorded.assertion) recorded.dropped_count += std::exchange(dropped_count_, 0);
     try {
       write_block(recorded);
-      if (dropped_count_ > 0) spdlog::info("frame log: resumed after {} ticks", dropped_count_);
-      dropped_count_ = 0;
+      if (std::exchange(has_failed_, false))
+        spdlog::info("frame log: resumed after {} ticks", recorded.dropped_count + dropped_count_);
     } catch (const std::system_error& error) {
-      if (dropped_count_ == 0) spdlog::error("frame log: dropping ticks: {}", error.what());
-      dropped_count_ = recorded.dropped_count + 1;
+      if (!std::exchange(has_failed_, true))
+        spdlog::error("frame log: dropping ticks: {}", error.what());
+      if (!recorded.assertion) dropped_count_ = recorded.dropped_count + 1;
       context_ = {};
     }
-    return dropped_count_ == 0;
+    return !has_failed_;
   }
 
   void sync_file() const {
@@ -78,7 +83,7 @@ class FrameLogWriter::RunFiles {
 
   void write_block(const RecordedTick& recorded) {
     // A failed write may have left a part of its block.
-    if (file_.is_open() && dropped_count_ > 0) {
+    if (file_.is_open() && has_failed_) {
       check_system_call(::ftruncate(file_.get(), static_cast<off_t>(file_bytes_)), "ftruncate");
     }
     // An operator may delete the frame logs to free space.
@@ -97,6 +102,7 @@ class FrameLogWriter::RunFiles {
   std::uint64_t file_bytes_ = 0;
   FrameLogContext context_;
   std::int64_t dropped_count_ = 0;
+  bool has_failed_ = false;
 };
 
 FrameLogWriter::FrameLogWriter(const std::filesystem::path& data_directory,
@@ -112,11 +118,22 @@ FrameLogWriter::~FrameLogWriter() {
 }
 
 void FrameLogWriter::record_tick(ClosedTick tick) {
-  if (pushed_count_ - popped_count_ == kMaxQueuedTickCount) {
+  if (is_full()) {
     ++overflow_count_;
     return;
   }
-  ring_[pushed_count_ % kMaxQueuedTickCount] = {std::move(tick), overflow_count_.exchange(0)};
+  push_block({std::move(tick), overflow_count_.exchange(0)});
+}
+
+void FrameLogWriter::record_assertion(const EpochAssertion& assertion) {
+  if (is_full() || std::exchange(asserted_epoch_, assertion.epoch) == assertion.epoch) return;
+  push_block({.assertion = assertion});
+  const auto deadline = read_monotonic_clock() + kAssertionWriteTimeout;
+  while (!is_idle() && read_monotonic_clock() < deadline) std::this_thread::sleep_for(20us);
+}
+
+void FrameLogWriter::push_block(RecordedTick recorded) {
+  ring_[pushed_count_ % kMaxQueuedTickCount] = std::move(recorded);
   ++pushed_count_;
   notifier_.notify();
 }
@@ -132,9 +149,14 @@ void FrameLogWriter::write_until_stopped() {
     wait_until_readable(notifier_.get_descriptor(), 1h);
     notifier_.consume_notifications();
     last_pass = stopping_;
+    bool has_assertion = false;
     for (; !is_idle(); ++popped_count_) {
-      write_failed_ = !files_->append_tick(std::move(ring_[popped_count_ % kMaxQueuedTickCount]));
+      RecordedTick& recorded = ring_[popped_count_ % kMaxQueuedTickCount];
+      has_assertion = has_assertion || recorded.assertion;
+      write_failed_ = !files_->append_block(std::move(recorded));
     }
+    // Without the assertion, the merged logs would show an excluded sink after a power loss.
+    if (has_assertion) files_->sync_file();
   }
   files_->sync_file();
 }

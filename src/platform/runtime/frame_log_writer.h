@@ -27,6 +27,9 @@ class FrameLogWriter final : public TickRecorder {
 
   /// Takes no lock and never blocks. Only one thread may call it.
   void record_tick(ClosedTick tick) override;
+  /// Waits up to 1 ms until a new epoch is in the file, so that it survives a crash of the process
+  /// unless the disk is slow. It ignores a repeated epoch. Only that thread may call it.
+  void record_assertion(const EpochAssertion& assertion) override;
   [[nodiscard]] bool is_failing() const override { return write_failed_ || overflow_count_ > 0; }
 
   /// Blocks until every recorded tick has been written or dropped.
@@ -36,6 +39,10 @@ class FrameLogWriter final : public TickRecorder {
   class RunFiles;
 
   [[nodiscard]] bool is_idle() const { return popped_count_ == pushed_count_; }
+  [[nodiscard]] bool is_full() const {
+    return pushed_count_ - popped_count_ == kMaxQueuedTickCount;
+  }
+  void push_block(RecordedTick recorded);
   void write_until_stopped();
 
   std::unique_ptr<RunFiles> files_;
@@ -47,6 +54,7 @@ class FrameLogWriter final : public TickRecorder {
   std::atomic<std::int64_t> overflow_count_ = 0;
   std::atomic<bool> write_failed_ = false;
   std::atomic<bool> stopping_ = false;
+  std::optional<SinkEpoch> asserted_epoch_;
   Notifier notifier_;
   std::thread thread_;
 };

@@ -28,6 +28,9 @@ class SlewedTimeRecorder final : public TickRecorder {
     tick.presented_at = slewed_time_;
     target_.record_tick(std::move(tick));
   }
+  void record_assertion(const EpochAssertion& assertion) override {
+    target_.record_assertion(assertion);
+  }
   [[nodiscard]] bool is_failing() const override { return target_.is_failing(); }
 
  private:

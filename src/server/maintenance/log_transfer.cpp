@@ -67,6 +67,15 @@ struct LogSender {
 
   void send_file(const fs::path& path) const { send_file(path, open_without_readahead(path)); }
 
+  void send_frame_logs() const {
+    for (const fs::path& path : list_frame_logs(data_directory)) {
+      if (fs::exists(path)) send_file(path);
+    }
+    // After the frame logs, so that it accounts for those that were removed meanwhile.
+    if (const auto path = get_rotation_record_path(data_directory); fs::exists(path))
+      send_file(path);
+  }
+
   /// Finds the end of the log first. The node only appends, so everything before it is final,
   /// whereas a later record after a stretch that was read as zeros would look like damage.
   void send_segments() const {
@@ -93,14 +102,14 @@ bool is_log_path(const fs::path& path) {
 void send_logs(SecureStream& stream, const fs::path& data_directory, const RateLimiter& limiter,
                const StopSignal& stop) {
   const LogSender sender{stream, data_directory, limiter, stop};
-  for (const fs::path& path : list_frame_logs(data_directory)) {
-    if (fs::exists(path)) sender.send_file(path);
-  }
-  // After the frame logs, so that it accounts for those that were removed meanwhile.
-  if (const auto path = get_rotation_record_path(data_directory); fs::exists(path)) {
-    sender.send_file(path);
-  }
+  sender.send_frame_logs();
   sender.send_segments();
+  stream.send_message({});
+}
+
+void send_frame_logs(SecureStream& stream, const fs::path& data_directory,
+                     const RateLimiter& limiter, const StopSignal& stop) {
+  LogSender{stream, data_directory, limiter, stop}.send_frame_logs();
   stream.send_message({});
 }
 

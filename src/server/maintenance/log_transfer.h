@@ -15,6 +15,9 @@ inline constexpr std::int64_t kCollectBytesPerSecond = 20 * kMegabyte;
 void send_logs(SecureStream& stream, const std::filesystem::path& data_directory,
                const RateLimiter& limiter, const StopSignal& stop);
 
+void send_frame_logs(SecureStream& stream, const std::filesystem::path& data_directory,
+                     const RateLimiter& limiter, const StopSignal& stop);
+
 /// Returns the number of bytes written under `data_directory`. Throws std::system_error.
 std::uint64_t receive_logs(SecureStream& stream, const std::filesystem::path& data_directory);
 

@@ -188,6 +188,13 @@ Result<std::uint64_t> MaintenanceClient::collect_logs(
       [&](SecureStream& stream) { return receive_logs(stream, data_directory); });
 }
 
+Result<std::uint64_t> MaintenanceClient::collect_frame_logs(
+    const HostAssignment& assignment, const std::filesystem::path& data_directory) const {
+  return send_request<std::uint64_t>(
+      {MaintenanceVerb::kCollectFrames, endpoint_.name, assignment},
+      [&](SecureStream& stream) { return receive_logs(stream, data_directory); });
+}
+
 HostTable fetch_host_table(const ClusterConfig& config, std::span<const NodeId> endpoints,
                            Duration timeout) {
   return merge_states(config, config.hosts, fetch_states(config, endpoints, timeout));

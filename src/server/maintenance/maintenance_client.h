@@ -45,6 +45,9 @@ class MaintenanceClient {
   /// Returns the number of bytes written under `data_directory`.
   [[nodiscard]] Result<std::uint64_t> collect_logs(
       const std::filesystem::path& data_directory) const;
+  /// The same for the frame logs that the endpoint wrote as a sink of that generation.
+  [[nodiscard]] Result<std::uint64_t> collect_frame_logs(
+      const HostAssignment& assignment, const std::filesystem::path& data_directory) const;
 
  private:
   template <typename Reply, typename Receiver>

@@ -55,6 +55,8 @@ void MaintenanceServer::serve_connection(Connection connection, const StopSignal
     stream.send_message(encode_maintenance_message(inspect_tls(endpoint_.config)));
   } else if (request->verb == MaintenanceVerb::kCollect) {
     send_node_logs(stream, stop);
+  } else if (request->verb == MaintenanceVerb::kCollectFrames) {
+    send_former_frame_logs(stream, request->assignment, stop);
   } else if (request->verb == MaintenanceVerb::kLockRestarts) {
     hold_restart_lock(stream);
   } else if (request->verb == MaintenanceVerb::kReadClock) {
@@ -97,6 +99,17 @@ void MaintenanceServer::send_node_logs(SecureStream& stream, const StopSignal& s
   auto& schedules = budget.get_schedules();
   send_logs(stream, endpoint_.config.get_node(*endpoint_.node).data_directory,
             {schedules.upload, schedules.pause_end, kCollectBytesPerSecond}, stop);
+}
+
+void MaintenanceServer::send_former_frame_logs(SecureStream& stream,
+                                               const HostAssignment& assignment,
+                                               const StopSignal& stop) const {
+  const ClusterConfig& config = endpoint_.config;
+  if (!config.rig.is_sink(assignment.node)) return;
+  const HostBudget budget(config.get_budget_path());
+  auto& schedules = budget.get_schedules();
+  send_frame_logs(stream, get_generation_directory(config, endpoint_.settings, assignment),
+                  {schedules.upload, schedules.pause_end, kCollectBytesPerSecond}, stop);
 }
 
 void MaintenanceServer::forward_request(const MaintenanceRequest& request) {

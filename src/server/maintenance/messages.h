@@ -22,7 +22,9 @@ enum class MaintenanceVerb : std::uint8_t {
   kInspect,  ///< The reply is a HostInspection.
   kAssign,   ///< Only the leader acts on it. The result appears in later states.
   kRestart,
-  kCollect,     ///< See log_transfer.h.
+  kCollect,  ///< See log_transfer.h.
+  /// The same with only the frame logs, if any, that the endpoint wrote for `assignment`.
+  kCollectFrames,
   kInspectTls,  ///< The reply is a TlsInspection.
   /// The reply is a boolean: whether this connection has got the endpoint's restart lock. It keeps
   /// the lock until it closes, or sends no empty message for kRestartLockTimeout.

@@ -108,17 +108,17 @@ Result<ExitStatus> run_collect(const DeploymentArguments& arguments) {
   const auto nodes = collect_logs(*config, arguments.output_directory);
   if (!nodes) return report_outcome(tl::unexpected(nodes.error()));
   ExitStatus status = ExitStatus::kSuccess;
-  for (const auto& [name, byte_count] : *nodes) {
+  for (const auto& [name, byte_count, is_former_host] : *nodes) {
     if (byte_count) {
       fmt::print("{:8} {} bytes\n", name, *byte_count);
+    } else if (is_former_host) {
+      fmt::print(
+          "The sink was replaced, and no reachable host has {}; deployment.md says how to add "
+          "them.\n",
+          byte_count.error().message);
     } else {
       status = report_outcome(make_error("the copy lacks {}", byte_count.error().message));
     }
-  }
-  if (config->hosts.get_assignment(config->rig.get_first_sink()).generation > 0) {
-    fmt::print(
-        "The sink was replaced, so the copy lacks the frame logs of its former host; deployment.md "
-        "says how to add them.\n");
   }
   fmt::print("Check the copy with: cuelock verify {}\n", arguments.output_directory.string());
   return status;

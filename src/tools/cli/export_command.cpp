@@ -34,7 +34,7 @@ CLI::App& add_export_subcommand(CLI::App& parent, const std::string& name,
 
 void add_export_command(CLI::App& program) {
   CLI::App& command =
-      *program.add_subcommand("export", "Print the cues or frames of a recorded show");
+      *program.add_subcommand("export", "Print the cues, frames or ticks of a recorded show");
   command.require_subcommand(1);
   command.footer("If a file is damaged, it prints what is readable and exits with status 1.");
   auto transport = std::make_shared<bool>();
@@ -46,8 +46,16 @@ void add_export_command(CLI::App& program) {
       });
   cues.add_flag("--transport", *transport,
                 "Add transport commands and timecode anchors, and print in execution order");
-  add_export_subcommand(command, "frames", "Print every frame record and blank tick, as CSV",
-                        export_frames);
+  auto sink_name = std::make_shared<std::string>();
+  CLI::App& frames = add_export_subcommand(
+      command, "frames", "Print the frame records and blank ticks of the displays, as CSV",
+      [sink_name](const ClusterConfig& config, std::ostream& output) {
+        return export_frames(config, output, *sink_name);
+      });
+  frames.add_option("--sink", *sink_name, "Print this sink's own log instead")->type_name("NAME");
+  add_export_subcommand(command, "ticks",
+                        "Print the epoch and the lateness of each sink's ticks, as CSV",
+                        export_ticks);
 }
 
 }  // namespace cuelock

@@ -7,6 +7,7 @@
 #include "config/media_versions.h"
 #include "deploy/output_directory.h"
 #include "maintenance/maintenance_client.h"
+#include "runtime/frame_log_directory.h"
 
 namespace cuelock {
 namespace {
@@ -27,6 +28,35 @@ ClusterConfig make_archive_config(const ClusterConfig& config, const fs::path& d
   return archive;
 }
 
+/// The host table names only the current host, so it asks every host that may have been an earlier
+/// one.
+void collect_former_hosts(const ClusterConfig& config, NodeId sink, const fs::path& directory,
+                          const fs::path& data_directory, std::vector<CollectedNode>& collected) {
+  std::vector<NodeId> endpoints{sink};
+  for (const NodeConfig& spare : config.spares) endpoints.push_back(spare.id);
+  for (std::int64_t generation = 0; generation < config.hosts.get_assignment(sink).generation;
+       ++generation) {
+    const fs::path path = get_former_host_directory(data_directory, generation);
+    CollectedNode& former = collected.emplace_back(CollectedNode{
+        config.get_node(sink).name,
+        make_error("the frame logs for {}", (path / kFramesDirectoryName).string()), true});
+    for (const NodeId endpoint : std::vector(endpoints)) {
+      const auto byte_count = MaintenanceClient(config, endpoint)
+                                  .collect_frame_logs({sink, generation}, directory / path);
+      if (!byte_count) {
+        std::erase(endpoints, endpoint);
+        fs::remove_all(directory / path);
+      } else if (*byte_count > 0) {
+        former.name +=
+            " on " + (endpoint == sink ? "its own host" : config.get_node(endpoint).name);
+        former.byte_count = byte_count;
+        break;
+      }
+      if (generation == 0) break;
+    }
+  }
+}
+
 }  // namespace
 
 Result<std::vector<CollectedNode>> collect_logs(const ClusterConfig& config,
@@ -34,9 +64,13 @@ Result<std::vector<CollectedNode>> collect_logs(const ClusterConfig& config,
   std::vector<CollectedNode> collected;
   const auto write_archive = [&](const fs::path& directory) -> Result<> {
     const ClusterConfig archive = make_archive_config(config, directory);
-    if (const auto status = ClusterClient(config).fetch_status(config.rig.get_arbiter());
-        status && status->presenting && status->show_frame)
+    for (const NodeId sink : config.rig.list_sinks()) {
+      const auto status = ClusterClient(config).fetch_status(sink);
+      if (!status || !status->presenting || !status->show_frame) continue;
       write_collection_file(directory, *status->show_frame);
+      break;
+    }
+    std::vector<std::size_t> failure_counts(config.rig.get_pair_count());
     // Sinks come first: whatever they have released by then is on a majority of the later copies.
     auto nodes = config.rig.list_sinks();
     std::ranges::copy(config.rig.list_nodes(Role::kVoter), std::back_inserter(nodes));
@@ -44,10 +78,17 @@ Result<std::vector<CollectedNode>> collect_logs(const ClusterConfig& config,
       const auto data_directory = directory / archive.get_node(node).data_directory;
       const auto byte_count =
           MaintenanceClient::create_for_node(config, node).collect_logs(data_directory);
-      if (!byte_count && node == nodes.front()) return tl::unexpected(byte_count.error());
+      if (!byte_count && config.rig.is_sink(node)) {
+        const auto pair = config.rig.get_pair(node);
+        if (++failure_counts[pair] == config.rig.list_pair_sinks(pair).size())
+          return tl::unexpected(byte_count.error());
+      }
       if (!byte_count) fs::remove_all(data_directory);
       collected.push_back({config.get_node(node).name, byte_count});
     }
+    for (const NodeId sink : config.rig.list_sinks())
+      collect_former_hosts(config, sink, directory, archive.get_node(sink).data_directory,
+                           collected);
     copy_manifest(config.directory, directory);
     if (const auto versions = config.directory / kVersionsDirectoryName; fs::exists(versions)) {
       fs::create_directory_symlink(versions, directory / kVersionsDirectoryName);

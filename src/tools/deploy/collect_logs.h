@@ -7,10 +7,13 @@ namespace cuelock {
 struct CollectedNode {
   std::string name;
   Result<std::uint64_t> byte_count;
+  /// It stands for the frame logs of a replaced sink.
+  bool is_former_host = false;
 };
 
 /// Copies the logs of a running cluster into a new cluster directory without secrets, which refers
-/// to the media of `config`. Fails without the sink's logs. An unreachable voter is only listed.
+/// to the media of `config`. Fails without the logs of any sink of a pair. Any other unreachable
+/// node is only listed.
 [[nodiscard]] Result<std::vector<CollectedNode>> collect_logs(
     const ClusterConfig& config, const std::filesystem::path& output_directory);
 

@@ -162,6 +162,18 @@ struct PageEncoder {
     return encode_table(ticks.takeover_count, encode_list(ticks.takeovers, encode_takeover));
   }
 
+  [[nodiscard]] Object encode_exclusions() const {
+    const auto encode_exclusion = [&](const SinkExclusion& exclusion) {
+      const auto& readmission = exclusion.readmission_frame;
+      return Object{{"time", axis.format_time(exclusion.frame)},
+                    {"frame", fmt::to_string(exclusion.frame.value)},
+                    {"sink", exclusion.sink_name},
+                    {"readmission_time", readmission ? axis.format_time(*readmission) : ""}};
+    };
+    return encode_table(static_cast<std::int64_t>(verification.exclusion_count),
+                        encode_list(verification.exclusions, encode_exclusion));
+  }
+
   [[nodiscard]] Object encode_blank_intervals() const {
     const auto encode_interval = [&](const ObservedBlankInterval& interval) {
       return Object{{"time", axis.format_time(interval.first_tick)},
@@ -247,6 +259,9 @@ struct PageEncoder {
             {"miss_tables", List{encode_miss_table("missed", misses.missed),
                                  encode_miss_table("unverified", misses.unverified)}},
             {"takeovers", encode_takeovers()},
+            {"has_pairs", rig.has_sink_pairs()},
+            {"pairs", encode_list(verification.pairs, describe_pair)},
+            {"exclusions", encode_exclusions()},
             {"blank_intervals", encode_blank_intervals()},
             {"request_tables", encode_request_tables()},
             {"time_marks", encode_list(axis.list_marks(), encode_mark)},

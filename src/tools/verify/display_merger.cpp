@@ -99,8 +99,9 @@ void DisplayMerger::select_sources(DisplayedTick& displayed) {
       displayed.tick.lateness = std::max(displayed.tick.lateness, output.tick.lateness);
     }
   }
-  std::ranges::stable_sort(
-      records, {}, [&](const ClassifiedRecord& row) { return rig_.get_surface(row.player); });
+  std::ranges::stable_sort(records, {}, [&](const ClassifiedRecord& row) {
+    return std::pair(rig_.get_surface(row.player), row.verdict != Verdict::kPresented);
+  });
   for (const PairDisplay& display : displays_) {
     if (display.is_muted) displayed.muted_surfaces = displayed.muted_surfaces | display.surfaces;
   }

@@ -23,8 +23,9 @@ struct SinkTick {
 };
 
 struct DisplayedTick {
-  /// Has, for each surface with a picture, the records of its source. `presented_at` is in the
-  /// first sink's clock, and `release_index` is the highest of a current output so far.
+  /// Has, for each surface with a picture, the records of its source, the presented one first.
+  /// `presented_at` is in the first sink's clock, and `release_index` is the highest of a current
+  /// output so far.
   ClosedTick tick;
   /// The sink whose picture each surface showed, by SurfaceId. Unset for a blank.
   std::vector<std::optional<NodeId>> sources;

@@ -83,13 +83,6 @@ std::string format_performances(const VerificationReport& report) {
                      format_performance);
 }
 
-std::string format_pair(const PairFigures& pair) {
-  return fmt::format("{} and {}: not redundant for {:.2f} s (at most {:.2f} s at once); {} from {}",
-                     pair.main_name, pair.backup_name, pair.non_redundant_duration / 1.0s,
-                     pair.max_non_redundant_duration / 1.0s,
-                     format_quantity(pair.backup_tick_count, "tick"), pair.backup_name);
-}
-
 std::string format_figures(const VerificationReport& report) {
   const TickFigures& ticks = report.ticks;
   const CueFigures& cues = report.cues;
@@ -114,7 +107,7 @@ std::string format_figures(const VerificationReport& report) {
          format_row("Deferrals", "{} (at most {} frames each)", cues.deferred_count,
                     cues.max_deferral_frames) +
          format_row("Client attempts", "{}", report.history.attempt_count) +
-         format_list("Sink pair", report.pairs, format_pair) +
+         format_list("Sink pair", report.pairs, describe_pair) +
          format_list("Exclusion", report.exclusions, describe_exclusion,
                      report.exclusion_count - report.exclusions.size()) +
          format_performances(report) + format_list("Blackout", report.blackouts, format_blackout) +
@@ -234,6 +227,13 @@ std::string describe_blackout(const Blackout& blackout) {
     if (duration > 0ns) causes.push_back(fmt::format("{:.2f} s {}", duration / 1.0s, cause));
   }
   return fmt::format("{:.2f} s ({})", blackout.get_duration() / 1.0s, fmt::join(causes, ", "));
+}
+
+std::string describe_pair(const PairFigures& pair) {
+  return fmt::format("{} and {}: not redundant for {:.2f} s (at most {:.2f} s at once); {} from {}",
+                     pair.main_name, pair.backup_name, pair.non_redundant_duration / 1.0s,
+                     pair.max_non_redundant_duration / 1.0s,
+                     format_quantity(pair.backup_tick_count, "tick"), pair.backup_name);
 }
 
 std::string describe_exclusion(const SinkExclusion& exclusion) {

@@ -10,6 +10,7 @@ namespace cuelock {
 /// Its duration, in total and by cause.
 [[nodiscard]] std::string describe_blackout(const Blackout& blackout);
 
+[[nodiscard]] std::string describe_pair(const PairFigures& pair);
 [[nodiscard]] std::string describe_exclusion(const SinkExclusion& exclusion);
 
 /// For example "passed" or "INTERRUPTED: black for 18.4 s".

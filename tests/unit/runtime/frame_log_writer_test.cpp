@@ -60,6 +60,21 @@ TEST(FrameLogWriter, WritesOneFilePerRunAndFlushesOnDestruction) {
   EXPECT_EQ(read_ticks(paths[1]).back(), RecordedTick{make_tick(1499)});
 }
 
+TEST(FrameLogWriter, WritesEachNewEpochInOrderWithTheTicks) {
+  const TemporaryDirectory directory;
+  const EpochAssertion first{{Term(1), LogIndex(2)}, ShowFrame(1)};
+  const EpochAssertion second{{Term(1), LogIndex(5)}, ShowFrame(2)};
+  FrameLogWriter writer(directory.get_path());
+  writer.record_assertion(first);
+  writer.record_tick(make_tick(1));
+  writer.record_assertion({first.epoch, ShowFrame(2)});
+  writer.record_assertion(second);
+  writer.wait_until_idle();
+  EXPECT_THAT(read_ticks(list_frame_logs(directory.get_path()).at(0)),
+              ElementsAre(RecordedTick{.assertion = first}, RecordedTick{make_tick(1)},
+                          RecordedTick{.assertion = second}));
+}
+
 TEST(FrameLogWriter, StartsAnotherPartIfItsFileIsDeleted) {
   const TemporaryDirectory directory;
   FrameLogWriter writer(directory.get_path());

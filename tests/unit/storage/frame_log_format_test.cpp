@@ -64,6 +64,11 @@ RecordedTick draw_tick() {
   ClosedTick tick{ShowFrame(draw_integer()), LocalTime(Duration(draw_integer())),
                   Duration(draw_integer()), LogIndex(draw_integer())};
   tick.downtime = {draw_integer(), *rc::gen::arbitrary<bool>()};
+  tick.sink_epoch = {Term(draw_integer()), LogIndex(draw_integer())};
+  tick.muted = *rc::gen::arbitrary<bool>();
+  tick.is_in_doubt = *rc::gen::arbitrary<bool>();
+  if (*rc::gen::inRange(0, 4) == 0)
+    return {.assertion = EpochAssertion{tick.sink_epoch, tick.tick}};
   tick.records.resize(*rc::gen::inRange(0, 12));
   for (auto& classified : tick.records) {
     classified = {NodeId(draw_integer()),

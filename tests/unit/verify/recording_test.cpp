@@ -133,6 +133,83 @@ TEST_F(RecordedShow, DistinguishesRotationFromAMissingPart) {
   }
 }
 
+TEST_F(RecordedShow, ReadsTheFrameLogsOfAFormerHostUpToTheFirstTickOfItsSuccessor) {
+  write_recording();
+  const auto former_directory = get_former_host_directory(get_sink_directory(), 0);
+  std::filesystem::create_directory(former_directory);
+  std::filesystem::rename(get_sink_directory() / kFramesDirectoryName,
+                          former_directory / kFramesDirectoryName);
+  {
+    FrameLogWriter writer(get_sink_directory());
+    for (int tick = 133; tick < SampleShow::kLastTick; ++tick) writer.record_tick(show.ticks[tick]);
+  }
+  const auto report = verify_recording(config).value();
+  EXPECT_TRUE(report.has_passed());
+  EXPECT_EQ(report.ticks.sink_run_count, 2);
+  EXPECT_EQ(report.ticks.tick_count, std::ssize(show.ticks) - 1);
+}
+
+class RecordedPair : public RecordedShow {
+ protected:
+  RecordedPair() {
+    config = initialize_cluster(
+                 directory.get_path() / "pair",
+                 {.surface_count = 2, .voter_count = 3, .asset_count = 2, .sink_count = 2})
+                 .value();
+    show = SampleShow(config.rig, make_digest_function());
+  }
+
+  /// The backup excludes the main from tick 136 on, and is in doubt on that tick.
+  void write_backup_log(std::uint64_t budget_bytes = UINT64_MAX) {
+    const SinkEpoch epoch{Term(1), LogIndex(7)};
+    FrameLogWriter writer(config.get_node(kSecondSinkId).data_directory, budget_bytes);
+    for (auto [number, tick] : show.ticks) {
+      if (number == 136) {
+        writer.record_assertion({epoch, tick.tick});
+        tick.is_in_doubt = true;
+        tick.records.clear();
+      }
+      if (number >= 136) tick.sink_epoch = epoch;
+      writer.record_tick(tick);
+    }
+  }
+};
+
+TEST_F(RecordedPair, VerifiesAndExportsWhatTheDisplaysShowed) {
+  write_recording();
+  write_backup_log();
+  const auto report = verify_recording(config).value();
+  EXPECT_TRUE(report.has_passed());
+  EXPECT_EQ(report.ticks.defects.blank, 1);
+  EXPECT_EQ(report.pairs.at(0).backup_tick_count, 3);
+
+  const auto expect_row = [](const auto& rows, const std::string& pattern) {
+    EXPECT_THAT(rows, testing::Contains(testing::MatchesRegex(pattern)));
+  };
+  const auto rows = export_lines(export_frames, "");
+  expect_row(rows, "135,.*,presented,0,sink");
+  expect_row(rows, "136,.*,blank,0,");
+  expect_row(rows, "137,.*,presented,0,sink-1");
+  expect_row(export_lines(export_frames, "sink"), "136,.*,presented,0,sink");
+  expect_row(export_lines(export_frames, "sink-1"), "135,.*,presented,0,sink-1");
+  expect_row(export_lines(export_ticks), "sink-1,assertion,136,1,7,,");
+  expect_row(export_lines(export_ticks), "sink-1,in_doubt,136,1,7,[0-9]+,[0-9]+");
+  std::stringstream output;
+  EXPECT_EQ(export_frames(config, output, "voter-0").error().message,
+            "no sink is named \"voter-0\"");
+}
+
+TEST_F(RecordedPair, OmitsTheTicksThatRotationRemovedFromEitherLog) {
+  write_backup_log(2000);
+  show.remove_records(105, 106, 0);
+  write_recording();
+  const auto report = verify_recording(config).value();
+  EXPECT_TRUE(report.has_passed());
+  EXPECT_GT(report.ticks.first_tick, ShowFrame(106));
+  EXPECT_EQ(report.ticks.sink_run_count, 1);
+  EXPECT_THAT(report.warnings, testing::Contains(HasSubstr("frame_log_budget_mb")));
+}
+
 TEST_F(RecordedShow, FailsForAClusterThatNeverRan) {
   EXPECT_THAT(verify_recording(config).value().violations,
               ElementsAre(Key(Check::kEmptyRecording)));
@@ -158,7 +235,7 @@ TEST_F(RecordedShow, ReportsADamagedFrameLog) {
   flip_bit(list_frame_logs(get_sink_directory()).at(0), 500);
   EXPECT_THAT(verify_recording(config).value().violations,
               ElementsAre(Key(Check::kDamagedRecording)));
-  EXPECT_GT(export_lines(export_frames).size(), 1);
+  EXPECT_GT(export_lines(export_frames, "").size(), 1);
   EXPECT_THAT(damage, ElementsAre(HasSubstr("00000001.frames: bytes")));
 }
 
@@ -451,16 +528,16 @@ TEST_F(InterruptedPerformance, FailsIfItContinuesAfterARestartOfTheRigAndTheNext
 TEST_F(RecordedShow, ExportsFailInADirectoryWithoutLogs) {
   std::filesystem::remove_all(config.directory / "data");
   std::stringstream output;
-  EXPECT_FALSE(export_frames(config, output));
+  EXPECT_FALSE(export_frames(config, output, ""));
   EXPECT_FALSE(export_cues(config, output, CueExport::kCues));
 }
 
 TEST_F(RecordedShow, ExportsTheMute) {
   show.ticks[SampleShow::kLastTick].muted = true;
   write_recording();
-  const auto rows = export_lines(export_frames);
-  EXPECT_THAT(rows.at(1), testing::EndsWith(",0"));
-  EXPECT_THAT(rows.back(), testing::EndsWith(",1"));
+  const auto rows = export_lines(export_frames, "");
+  EXPECT_THAT(rows.at(1), testing::EndsWith(",0,sink"));
+  EXPECT_THAT(rows.back(), testing::EndsWith(",1,sink"));
 }
 
 TEST_F(RecordedShow, ExportsARowForEveryRecordAndBlank) {
@@ -470,13 +547,13 @@ TEST_F(RecordedShow, ExportsARowForEveryRecordAndBlank) {
   show.ticks = {{SampleShow::kFirstTick, show.ticks[130]}};
   write_recording();
   EXPECT_THAT(
-      export_lines(export_frames),
+      export_lines(export_frames, ""),
       ElementsAre("tick,presented_at_ns,surface,node,epoch,show_frame,cue_sequence,content_hash,"
-                  "verdict,muted",
-                  "130,987,surface-0,surface-0-a,1,130,2,0000000000000abc,stale_epoch,0",
-                  "130,987,surface-0,surface-0-a,3,130,2,0000000000000abc,standby,0",
-                  "130,987,surface-0,surface-0-b,2,130,2,0000000000000abc,presented,0",
-                  "130,987,surface-1,,,,,,blank,0"));
+                  "verdict,muted,sink",
+                  "130,987,surface-0,surface-0-a,1,130,2,0000000000000abc,stale_epoch,0,sink",
+                  "130,987,surface-0,surface-0-a,3,130,2,0000000000000abc,standby,0,sink",
+                  "130,987,surface-0,surface-0-b,2,130,2,0000000000000abc,presented,0,sink",
+                  "130,987,surface-1,,,,,,blank,0,"));
 }
 
 }  // namespace

@@ -5,6 +5,12 @@
 #include "verify/checks/stall_index.h"
 
 namespace cuelock::verify {
+namespace {
+
+/// A member that started later than its partner may be excluded before its first tick.
+constexpr Duration kMaxStartSkew = 1s;
+
+}  // namespace
 
 PairChecker::PairChecker(const Rig& rig, VerificationReport& report)
     : rig_(rig), report_(report), non_redundant_counts_(rig.get_pair_count()) {
@@ -30,6 +36,7 @@ void PairChecker::check_output(const SinkTick& output, const DisplayedTick& disp
                                const ExpectedFrame& expected, bool stalled) {
   SinkState& state = sinks_[rig_.get_sink_index(output.sink)];
   const ClosedTick& tick = output.tick;
+  if (!state.first_tick) state.first_tick = tick.tick;
   const auto previous = std::exchange(state.last_tick, tick.tick);
   // A sink logs no tick while it is not a member, so only a repeated tick is out of order.
   if (previous >= tick.tick) {
@@ -106,6 +113,22 @@ void PairChecker::finish_recording(const LogInterpreter& interpreter) {
     }
   }
   report_exclusions(interpreter);
+  for (const NodeId sink : rig_.list_sinks()) report_missing_frame_logs(sink);
+}
+
+/// A sink that was excluded before its first recorded tick has presented ticks that are missing.
+void PairChecker::report_missing_frame_logs(NodeId sink) {
+  const std::string name = rig_.get_node_name(sink);
+  const auto exclusion = std::ranges::find(report_.exclusions, name, &SinkExclusion::sink_name);
+  const auto& first_tick = sinks_[rig_.get_sink_index(sink)].first_tick;
+  if (exclusion == report_.exclusions.end() || !report_.ticks.first_tick ||
+      exclusion->frame - *report_.ticks.first_tick < rig_.frame_rate.count_frames(kMaxStartSkew) ||
+      (first_tick && *first_tick <= exclusion->frame))
+    return;
+  report_.warnings.push_back(fmt::format(
+      "the frame logs of {} lack the ticks before frame {}; any that only it presented count as "
+      "blank",
+      name, exclusion->frame.value));
 }
 
 void PairChecker::report_exclusions(const LogInterpreter& interpreter) {

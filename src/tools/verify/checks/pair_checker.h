@@ -26,6 +26,7 @@ class PairChecker {
     /// Only its violations are used.
     VerificationReport report;
     std::map<SurfaceId, SurfaceChecker> surfaces;
+    std::optional<ShowFrame> first_tick;
     std::optional<ShowFrame> last_tick;
     std::optional<ShowFrame> last_late_tick;
   };
@@ -34,6 +35,7 @@ class PairChecker {
                     const ExpectedFrame& expected, bool stalled);
   void count_redundancy(const DisplayedTick& displayed);
   void report_exclusions(const LogInterpreter& interpreter);
+  void report_missing_frame_logs(NodeId sink);
 
   const Rig& rig_;
   VerificationReport& report_;

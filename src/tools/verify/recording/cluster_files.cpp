@@ -1,11 +1,7 @@
 #include "verify/recording/cluster_files.h"
 
-#include <fstream>
-
-#include "runtime/frame_log_writer.h"
 #include "runtime/segment_directory.h"
 #include "storage/log_format.h"
-#include "system/system_call.h"
 #include "verify/checks/log_checks.h"
 
 namespace cuelock {
@@ -33,34 +29,31 @@ void truncate_to_common_time(ClusterLogs& logs) {
   for (Log& log : logs.voters) log.truncate_after(std::min(last, log.get_last_index()));
 }
 
-/// Carries over between the parts of one run of the sink.
-struct RunProgress {
-  bool has_tick = false;
-  ShowFrame last_tick;
-  bool after_damage = false;
-};
+struct MergerInput {
+  MergerInput(const ClusterConfig& config, NodeId id, DamageList& damage)
+      : sink(id), reader(config.get_node(id).data_directory, damage) {}
 
-Result<> read_frame_log(const std::filesystem::path& path, const TickHandler& handle_tick,
-                        RunProgress& run, DamageList& damage) {
-  std::ifstream input(path, std::ios::binary);
-  if (!input) return make_error("cannot read {}: {}", path.string(), describe_errno());
-  FrameLogDecoder decoder(input);
-  while (true) {
-    auto result = decoder.read_tick();
-    if (!result) {
-      damage.push_back(fmt::format("{}: {}", path.string(), result.error().message));
-      run.after_damage = true;
-      continue;
+  /// Adds blocks up to the first tick after `tick`. Later assertions concern only later ticks.
+  Result<> read_past(std::optional<ShowFrame> tick, DisplayMerger& merger) {
+    while (last_tick <= tick) {
+      auto block = reader.read_block();
+      if (!block) return tl::unexpected(block.error());
+      if (!*block) return {};
+      auto& [recorded, is_first_of_run] = block->value();
+      if (recorded.assertion) {
+        merger.add_assertion(sink, *recorded.assertion);
+      } else {
+        last_tick = recorded.tick.tick;
+        merger.add_tick({sink, std::move(recorded.tick), recorded.dropped_count, is_first_of_run});
+      }
     }
-    std::optional<RecordedTick>& recorded = *result;
-    if (!recorded) return {};
-    if (std::exchange(run.after_damage, false) && run.has_tick) {
-      recorded->dropped_count = std::max<std::int64_t>(recorded->tick.tick - run.last_tick - 1, 0);
-    }
-    handle_tick(*recorded, !std::exchange(run.has_tick, true));
-    run.last_tick = recorded->tick.tick;
+    return {};
   }
-}
+
+  NodeId sink;
+  FrameLogReader reader;
+  std::optional<ShowFrame> last_tick;
+};
 
 }  // namespace
 
@@ -76,33 +69,74 @@ Result<ClusterLogs> read_cluster_logs(const ClusterConfig& config, DamageList& d
   return logs;
 }
 
+std::vector<std::filesystem::path> list_all_frame_logs(const ClusterConfig& config) {
+  std::vector<std::filesystem::path> paths;
+  for (const NodeId sink : config.rig.list_sinks()) {
+    for (const auto& directory : list_recording_directories(config.get_node(sink).data_directory))
+      std::ranges::move(list_frame_logs(directory), std::back_inserter(paths));
+  }
+  return paths;
+}
+
+bool has_rotated_frame_logs(const ClusterConfig& config, NodeId sink) {
+  const auto directories = list_recording_directories(config.get_node(sink).data_directory);
+  return read_last_rotated_part(directories.front()).has_value();
+}
+
 Result<> require_frame_logs(const ClusterConfig& config) {
-  if (!list_frame_logs(config.get_node(config.rig.get_first_sink()).data_directory).empty())
-    return {};
+  if (!list_all_frame_logs(config).empty()) return {};
   return make_error(
       "{} has no recording; if the nodes ran on other machines, use the result of `cuelock "
       "collect`",
       config.directory.string());
 }
 
-Result<> read_frame_logs(const ClusterConfig& config, const TickHandler& handle_tick,
-                         DamageList& damage) {
-  const auto& directory = config.get_node(config.rig.get_first_sink()).data_directory;
-  std::optional<FrameLogId> previous = read_last_rotated_part(directory);
-  RunProgress run;
-  for (const auto& path : list_frame_logs(directory)) {
-    const FrameLogId id = parse_frame_log_path(path).value();
-    if (id.part_number == 0) {
-      run = {};
-    } else if (const FrameLogId expected{id.run_number, id.part_number - 1}; previous != expected) {
-      damage.push_back(fmt::format("{} is missing, and rotation did not remove it",
-                                   get_frame_log_path(directory, expected).string()));
-      run.after_damage = true;
+Result<> read_sink_blocks(const ClusterConfig& config, NodeId sink,
+                          const std::function<void(const FrameLogBlock&)>& handle_block,
+                          DamageList& damage) {
+  FrameLogReader reader(config.get_node(sink).data_directory, damage);
+  while (true) {
+    const auto block = reader.read_block();
+    if (!block) return tl::unexpected(block.error());
+    if (!*block) return {};
+    handle_block(block->value());
+  }
+}
+
+Result<> read_displayed_ticks(const ClusterConfig& config,
+                              const std::function<void(const DisplayedTick&)>& handle_tick,
+                              DamageList& damage) {
+  DisplayMerger merger(config.rig);
+  std::deque<MergerInput> inputs;
+  ShowFrame first_complete_tick(INT64_MIN);
+  for (const NodeId sink : config.rig.list_sinks()) {
+    MergerInput& input = inputs.emplace_back(config, sink, damage);
+    if (const auto result = input.read_past(std::nullopt, merger); !result) return result;
+    if (input.last_tick && has_rotated_frame_logs(config, sink))
+      first_complete_tick = std::max(first_complete_tick, *input.last_tick);
+  }
+  while (auto displayed = merger.take_tick()) {
+    const ShowFrame tick = displayed->tick.tick;
+    if (tick == first_complete_tick) displayed->follows_outage = true;
+    if (tick >= first_complete_tick) handle_tick(*displayed);
+    for (MergerInput& input : inputs) {
+      if (const auto result = input.read_past(tick, merger); !result) return result;
     }
-    previous = id;
-    if (auto result = read_frame_log(path, handle_tick, run, damage); !result) return result;
   }
   return {};
+}
+
+Result<> read_frame_logs(const ClusterConfig& config, const TickHandler& handle_tick,
+                         DamageList& damage) {
+  const auto handle_displayed = [&](const DisplayedTick& displayed) {
+    handle_tick({displayed.tick, displayed.dropped_count}, displayed.follows_outage);
+  };
+  const auto handle_block = [&](const FrameLogBlock& block) {
+    if (!block.recorded.assertion) handle_tick(block.recorded, block.is_first_of_run);
+  };
+  return config.rig.has_sink_pairs()
+             ? read_displayed_ticks(config, handle_displayed, damage)
+             : read_sink_blocks(config, config.rig.get_first_sink(), handle_block, damage);
 }
 
 }  // namespace cuelock

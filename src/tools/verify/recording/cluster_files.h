@@ -7,24 +7,35 @@
 #include <vector>
 
 #include "config/cluster_config.h"
-#include "storage/frame_log_format.h"
+#include "verify/display_merger.h"
 #include "verify/evidence.h"
+#include "verify/recording/frame_log_reader.h"
 
 namespace cuelock {
-
-/// One message for each damaged part of a file whose other parts were read.
-using DamageList = std::vector<std::string>;
 
 /// A damaged log contributes the entries before the damage.
 [[nodiscard]] Result<ClusterLogs> read_cluster_logs(const ClusterConfig& config,
                                                     DamageList& damage);
 
+/// Of every sink and its former hosts.
+[[nodiscard]] std::vector<std::filesystem::path> list_all_frame_logs(const ClusterConfig& config);
+/// Whether rotation has removed the oldest frame logs of `sink`.
+[[nodiscard]] bool has_rotated_frame_logs(const ClusterConfig& config, NodeId sink);
 /// Fails in a directory that has no frame log, such as the operator's.
 [[nodiscard]] Result<> require_frame_logs(const ClusterConfig& config);
 
+[[nodiscard]] Result<> read_sink_blocks(
+    const ClusterConfig& config, NodeId sink,
+    const std::function<void(const FrameLogBlock&)>& handle_block, DamageList& damage);
+
+/// For a rig with sink pairs. It omits the ticks that rotation has removed from any sink's log.
+[[nodiscard]] Result<> read_displayed_ticks(
+    const ClusterConfig& config, const std::function<void(const DisplayedTick&)>& handle_tick,
+    DamageList& damage);
+
 using TickHandler = std::function<void(const RecordedTick& recorded, bool first_of_sink_run)>;
 
-/// Passes every readable tick to `handle_tick`. Ticks in damaged bytes count as dropped.
+/// Passes the ticks of the only sink, or the displayed ones, to `handle_tick`.
 [[nodiscard]] Result<> read_frame_logs(const ClusterConfig& config, const TickHandler& handle_tick,
                                        DamageList& damage);
 

@@ -18,7 +18,12 @@ enum class CueExport : std::uint8_t {
 [[nodiscard]] Result<DamageList> export_cues(const ClusterConfig& config, std::ostream& output,
                                              CueExport content);
 
-/// CSV with one row for each record and each blank.
-[[nodiscard]] Result<DamageList> export_frames(const ClusterConfig& config, std::ostream& output);
+/// CSV with one row for each record and each blank: of that sink, or of the displays if `sink_name`
+/// is empty.
+[[nodiscard]] Result<DamageList> export_frames(const ClusterConfig& config, std::ostream& output,
+                                               const std::string& sink_name);
+
+/// CSV with one row for each tick and each assertion of each sink.
+[[nodiscard]] Result<DamageList> export_ticks(const ClusterConfig& config, std::ostream& output);
 
 }  // namespace cuelock

@@ -2,7 +2,6 @@
 
 #include "api/staged_media.h"
 #include "config/collection_file.h"
-#include "runtime/frame_log_writer.h"
 #include "verify/performances.h"
 #include "verify/recording/cluster_files.h"
 #include "verify/recording/evidence_files.h"
@@ -13,10 +12,8 @@ namespace {
 
 std::uintmax_t count_frame_log_bytes(const ClusterConfig& config) {
   std::uintmax_t byte_count = 0;
-  for (const auto& path :
-       list_frame_logs(config.get_node(config.rig.get_first_sink()).data_directory)) {
+  for (const auto& path : list_all_frame_logs(config))
     byte_count += std::filesystem::file_size(path);
-  }
   return byte_count;
 }
 
@@ -26,9 +23,8 @@ Result<VerifierInput> read_evidence(const ClusterConfig& config, const VerifyOpt
   if (!logs) return tl::unexpected(logs.error());
   VerifierInput evidence{config.rig, std::move(*logs)};
   evidence.is_live_copy = config.profile == DirectoryProfile::kArchive;
-  evidence.frame_logs_rotated =
-      read_last_rotated_part(config.get_node(config.rig.get_first_sink()).data_directory)
-          .has_value();
+  evidence.frame_logs_rotated = std::ranges::any_of(
+      config.rig.list_sinks(), [&](NodeId sink) { return has_rotated_frame_logs(config, sink); });
 
   auto history = read_recorded_history(config, options);
   if (!history) return tl::unexpected(history.error());
@@ -94,18 +90,24 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
     std::ranges::move(new_damage, std::back_inserter(is_outside ? log_damage : frame_damage));
     new_damage.clear();
   };
-  const auto handle_tick = [&](const RecordedTick& recorded, bool first_of_sink_run) {
-    classify_damage(recorded.tick.tick);
-    first_unread_tick = recorded.tick.tick + 1;
+  const auto observe_tick = [&](const ClosedTick& tick) {
+    classify_damage(tick.tick);
+    first_unread_tick = tick.tick + 1;
+    if (options.observe_tick && performance->contains(tick.tick)) options.observe_tick(tick);
+  };
+  const auto check_tick = [&](const RecordedTick& recorded, bool first_of_sink_run) {
     if (first_of_sink_run) verifier.begin_sink_run();
     verifier.check_tick(recorded.tick, recorded.dropped_count);
-    if (options.observe_tick && performance->contains(recorded.tick.tick)) {
-      options.observe_tick(recorded.tick);
-    }
+    observe_tick(recorded.tick);
   };
-  if (const auto result = read_frame_logs(config, handle_tick, new_damage); !result) {
-    return tl::unexpected(result.error());
-  }
+  const auto check_displayed = [&](const DisplayedTick& displayed) {
+    verifier.check_displayed_tick(displayed);
+    observe_tick(displayed.tick);
+  };
+  const auto result = config.rig.has_sink_pairs()
+                          ? read_displayed_ticks(config, check_displayed, new_damage)
+                          : read_frame_logs(config, check_tick, new_damage);
+  if (!result) return tl::unexpected(result.error());
   classify_damage(std::nullopt);
   if (const auto& error = digests.get_error()) return tl::unexpected(*error);
   if (count_frame_log_bytes(config) != initial_byte_count) {
