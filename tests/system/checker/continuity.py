@@ -30,25 +30,28 @@ def find_blank_cause(record, tick, surface):
 
 def classify_surface_blanks(record, surface, outputs, continuity):
     """`outputs` has the (tick, presented or blank row) pairs of `surface` in one sink run."""
-    epoch = None
+    previous = None
     blank_count = 0
     unexcused_ticks = []
     for index, (tick, row) in enumerate(outputs):
         if row.verdict == "blank":
-            cause = "blanks_at_start" if epoch is None else find_blank_cause(record, tick, surface)
+            cause = "blanks_at_start" if not previous else find_blank_cause(record, tick, surface)
             continuity.counts[cause] += 1
             blank_count += cause in ("blanks_in_stalls", "blanks_unexcused")
             if cause == "blanks_unexcused":
                 unexcused_ticks.append(tick.number)
             continue
-        is_takeover = epoch not in (None, row.epoch)
+        # The epochs of two sinks are unrelated.
+        is_takeover = previous is not None and (
+            row.epoch != previous.epoch if row.sink == previous.sink else row.node != previous.node
+        )
         # The blank ticks of a takeover inside a gap of the frame log are unknown.
         if is_takeover and tick.number == outputs[index - 1][0].number + 1:
             continuity.takeover_blank_counts.append(blank_count)
         if len(unexcused_ticks) > (record.max_takeover_blank_ticks if is_takeover else 0):
             check = "slow_takeover" if is_takeover else "blank_without_takeover"
             continuity.violations.append(Violation(check, f"{surface}, ticks {unexcused_ticks}"))
-        epoch, blank_count, unexcused_ticks = row.epoch, 0, []
+        previous, blank_count, unexcused_ticks = row, 0, []
     if unexcused_ticks:
         detail = f"{surface}, ticks {unexcused_ticks}"
         continuity.violations.append(Violation("blank_without_takeover", detail))

@@ -82,7 +82,7 @@ def check_epochs(_record, ticks):
     last_presented = {}
     for tick in ticks:
         for row in tick.presented_rows:
-            previous, run_index = last_presented.get(row.surface, (row, tick.run_index))
+            previous, run_index = last_presented.get((row.surface, row.sink), (row, tick.run_index))
             if row.epoch < previous.epoch:
                 yield Violation("epoch_decreased", f"{row} follows {previous}")
             if row.epoch == previous.epoch and row.node != previous.node:
@@ -91,7 +91,7 @@ def check_epochs(_record, ticks):
                 yield Violation("epoch_reused_after_restart", f"{row} follows {previous}")
             if row.epoch % 2 != row.node.endswith("-a"):
                 yield Violation("wrong_epoch_parity", str(row))
-            last_presented[row.surface] = (row, tick.run_index)
+            last_presented[row.surface, row.sink] = (row, tick.run_index)
 
 
 def check_show_clock(record, ticks):

@@ -34,6 +34,7 @@ class Row(NamedTuple):
     content_hash: Optional[int]
     verdict: str
     muted: bool = False
+    sink: Optional[str] = None
 
 
 class ListCue(NamedTuple):
@@ -124,6 +125,25 @@ class SinkRun:
     may_revoke: bool = False
 
 
+class SinkOutput(NamedTuple):
+    # The sink epoch, as a (term, index) pair.
+    epoch: tuple
+    lateness_ns: int
+
+
+@dataclass
+class SinkLog:
+    """The own frame log of one sink of a pair."""
+
+    name: str
+    runs: list = field(default_factory=list)
+    rows: list = field(default_factory=list)
+    # A `SinkOutput` for each tick number.
+    outputs: dict = field(default_factory=dict)
+    # (first tick, sink epoch) pairs.
+    assertions: list = field(default_factory=list)
+
+
 @dataclass
 class Record:
     surfaces: list
@@ -145,6 +165,8 @@ class Record:
     # For each voter, the request ids in its cue log file.
     stored_ids: dict = field(default_factory=dict)
     sink_runs: list = field(default_factory=list)
+    # The main's and the backup's. Empty for a single sink.
+    sink_logs: list = field(default_factory=list)
     cut_offs: list = field(default_factory=list)
     outages: list = field(default_factory=list)
     # Disjoint (start_ns, end_ns) pairs in ascending order.

@@ -7,6 +7,7 @@ from functools import cache
 
 from .continuity import analyze_continuity
 from .cue_checks import CUE_CHECKS, find_acknowledged_cues
+from .display_checks import DISPLAY_CHECKS
 from .frame_checks import FRAME_CHECKS
 from .input_checks import INPUT_CHECKS
 from .list_checks import LIST_CHECKS
@@ -43,6 +44,7 @@ def check_record(record):
     ticks = build_ticks(record)
     continuity = analyze_continuity(record, ticks)
     checks = CUE_CHECKS + FRAME_CHECKS + MEDIA_CHECKS + LIST_CHECKS + INPUT_CHECKS + SINK_CHECKS
+    checks += DISPLAY_CHECKS
     violations = [item for check in checks for item in check(record, ticks)]
     deferrals = [
         reply["assigned_frame"] - reply["requested_frame"]

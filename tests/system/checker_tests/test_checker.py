@@ -309,6 +309,8 @@ def test_every_check_is_documented_and_has_a_corruption():
         for check in re.findall(r'Violation\(\s*"(\w+)"', path.read_text())
     }
     corruptions = SAFETY_CORRUPTIONS + TIMING_CORRUPTIONS + LIST_CORRUPTIONS
-    corrupted_checks = {check for check, _ in corruptions}
+    # test_display_checker.py corrupts the logs of a pair.
+    corrupted_checks = {"wrong_display_selection", "sink_epoch_not_asserted"}
+    corrupted_checks.update(check for check, _ in corruptions)
     documented_names = set(re.findall(r"`(\w+)`", (directory / "PROMISES.md").read_text()))
     assert checks and checks <= corrupted_checks <= documented_names

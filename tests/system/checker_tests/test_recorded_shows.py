@@ -10,6 +10,7 @@ import pytest
 
 from harness.cluster import run_cuelock
 from harness.protocols import ControlledCluster, remove_base_revision
+from harness.recording import add_sink_column
 
 ARCHIVES = sorted((Path(__file__).parents[1] / "fixtures").glob("shows/*.tar.xz"))
 
@@ -41,7 +42,8 @@ def test_recorded_show_verifies_and_continues(cluster):
     expected_cues = parse_lines(read_expected(cluster, "cues.jsonl"))
     cues = parse_lines(run_cuelock("export", "cues", directory, "--transport").stdout)
     assert cues == expected_cues
-    assert run_cuelock("export", "frames", directory).stdout == read_expected(cluster, "frames.csv")
+    expected_frames = add_sink_column(read_expected(cluster, "frames.csv"))
+    assert run_cuelock("export", "frames", directory).stdout == expected_frames
     run_cuelock("verify", directory)
 
     cluster.start_nodes(cluster.nodes)

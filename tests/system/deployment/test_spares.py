@@ -71,17 +71,28 @@ def test_spares_replace_the_sink_and_repair_their_media(cluster_directory):
         run_command("replace", "sink", "--with", "spare-1")
         run_command("status", "--wait", "redundant")
         assert "sink was replaced" in run_command("collect", cluster_directory / "tonight")
+        shutil.copytree(cluster_directory / "old-frames", cluster_directory / "data/sink/frames")
+        processes["sink"] = stack.enter_context(
+            subprocess.Popen([BINARY, "node", cluster_directory, "sink"])
+        )
+        stack.callback(processes["sink"].kill)
+
+        def collect_from_former_host():
+            shutil.rmtree(cluster_directory / "later", ignore_errors=True)
+            return "sink on its own host" in run_command("collect", cluster_directory / "later")
+
+        wait_until(collect_from_former_host, "the frame logs of the former host")
         processes["surface-0-b"].kill()
         processes["surface-0-b"].wait()
         assert "not running" in get_error("restart", "surface-0-b")
 
-    def verify_copy():
-        report = json.loads(run_cuelock("verify", cluster_directory / "tonight", "--json").stdout)
+    def verify_copy(name="tonight"):
+        report = json.loads(run_cuelock("verify", cluster_directory / name, "--json").stdout)
         return report["incomplete"], report["cues"]["observed_count"], len(report["ticks"]["gaps"])
 
     assert verify_copy() == (True, 0, 0)
     run_script(*list_blocks("Add the logs of a replaced sink"))
-    assert verify_copy() == (False, 1, 1)
+    assert verify_copy() == verify_copy("later") == (False, 1, 1)
 
 
 def get_status_text(directory):

@@ -9,6 +9,7 @@ import pytest
 
 from harness.background import start_cuelock
 from harness.cluster import run_cuelock
+from harness.recording import add_sink_column
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 ARCHIVES = sorted(FIXTURES.glob("*.tar.xz"))
@@ -26,7 +27,7 @@ def test_earlier_cluster_directory_opens_and_continues(
         archive.extractall(directory)
     expected_cues = (directory / "cues.jsonl").read_text()
     assert run_cuelock("export", "cues", directory).stdout == expected_cues
-    expected_frames = (directory / "frames.csv").read_text()
+    expected_frames = add_sink_column((directory / "frames.csv").read_text())
     assert run_cuelock("export", "frames", directory).stdout == expected_frames
 
     # No staged file is present, so each listed version is damaged.

@@ -43,14 +43,20 @@ class Cluster:
     # Further options of `cuelock init`.
     INIT_OPTIONS = ()
 
-    def __init__(self, directory, surface_count, voter_count=5, frame_rate="60", spare_count=0):
+    def __init__(
+        self, directory, surface_count, voter_count=5, frame_rate="60", spare_count=0, sink_count=1
+    ):
         options = ["--surfaces", surface_count, "--voters", voter_count, "--frame-rate", frame_rate]
+        options += ["--sinks", sink_count] if sink_count > 1 else []
         options += self.INIT_OPTIONS
         run_cuelock("init", directory, "--assets", 4, "--spares", spare_count, *options)
         self.directory = directory
         nodes = json.loads(run_cuelock("nodes", directory, "--json").stdout)
         self.nodes = {node["name"]: node for node in nodes}
         self.voters = [node["name"] for node in nodes if node["role"] == "voter"]
+        self.sinks = [node["name"] for node in nodes if node["role"] == "sink"]
+        # The default source of a status.
+        self.status_sink = "sink"
         self.players = [node["name"] for node in nodes if node["role"] == "player"]
         self.surfaces = list(dict.fromkeys(self.nodes[name]["surface"] for name in self.players))
         self.spares = [f"spare-{index}" for index in range(spare_count)]
@@ -168,10 +174,11 @@ class Cluster:
             response = connection.getresponse()
             return response.status, json.load(response)
 
-    def get_status(self, name="sink"):
+    def get_status(self, name=None):
         return self.wait_for_status(lambda status: True, "any status", name)
 
-    def wait_for_status(self, predicate, description, name="sink"):
+    def wait_for_status(self, predicate, description, name=None):
+        name = name or self.status_sink
         last_status = None
 
         def poll_status():
@@ -189,7 +196,7 @@ class Cluster:
             raise TimeoutError(f"{error}; last status: {last_status}") from None
 
     def wait_for_redundancy(self):
-        for name in [*self.voters, "sink"]:
+        for name in [*self.voters, *self.sinks]:
             self.wait_for_status(
                 lambda status: status["ready"]
                 and status["redundant"] == (len(self.voters) > 1)

@@ -36,15 +36,30 @@ def create_record(cluster):
 
 
 def parse_row(fields):
-    tick, presented_at_ns, surface, node, *integers, content_hash, verdict, muted = fields
+    tick, presented_at_ns, surface, node, *integers, content_hash, verdict, muted, sink = fields
     assert muted in ("0", "1"), f"muted is {muted!r} in row {fields}"
     if verdict == "blank":
-        assert not any([node, *integers, content_hash]), f"blank row {fields} has record fields"
+        assert not any([node, *integers, content_hash, sink]), f"blank row {fields} has a record"
         record_fields = [None] * 5
     else:
         record_fields = [sys.intern(node), *map(int, integers), int(content_hash, 16)]
     surface, verdict = sys.intern(surface), sys.intern(verdict)
-    return Row(int(tick), int(presented_at_ns), surface, *record_fields, verdict, muted == "1")
+    output_fields = verdict, muted == "1", sys.intern(sink) or None
+    return Row(int(tick), int(presented_at_ns), surface, *record_fields, *output_fields)
+
+
+def parse_rows(lines):
+    reader = csv.reader(lines)
+    header = next(reader)
+    assert header == list(Row._fields), f"unexpected CSV header {header}"
+    return [parse_row(fields) for fields in reader]
+
+
+def add_sink_column(text):
+    """Returns a single sink's export of frames with the column that versions before 0.3.0 lack."""
+    if text.partition("\n")[0].endswith(",sink"):
+        return text
+    return "".join(line + (",\n" if ",blank," in line else ",sink\n") for line in text.splitlines())
 
 
 def restore_frame_logs(cluster, earlier_paths):
@@ -93,10 +108,7 @@ def read_exports(cluster, record):
     for line in merge_operations(lines):
         is_generated = is_generated_line(line, command_indexes)
         (record.generated_lines if is_generated else record.cues).append(line)
-    reader = csv.reader(frame_texts)
-    header = next(reader)
-    assert header == list(Row._fields), f"unexpected CSV header {header}"
-    record.rows = [parse_row(fields) for fields in reader]
+    record.rows = parse_rows(frame_texts)
 
 
 def read_stored_ids(cluster, voter):

@@ -154,7 +154,7 @@ class RecordedPair : public RecordedShow {
   RecordedPair() {
     config = initialize_cluster(
                  directory.get_path() / "pair",
-                 {.surface_count = 2, .voter_count = 3, .asset_count = 2, .sink_count = 2})
+                 {.surface_count = 2, .voter_count = 3, .sink_count = 2, .asset_count = 2})
                  .value();
     show = SampleShow(config.rig, make_digest_function());
   }
