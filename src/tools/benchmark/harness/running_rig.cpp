@@ -146,8 +146,8 @@ Result<ClusterConfig> collect_recording(const ClusterConfig& config,
                                         const std::filesystem::path& directory) {
   const auto nodes = collect_logs(config, directory);
   if (!nodes) return tl::unexpected(nodes.error());
-  for (const auto& [name, byte_count] : *nodes) {
-    if (!byte_count) return tl::unexpected(byte_count.error());
+  for (const auto& [name, byte_count, is_former_host] : *nodes) {
+    if (!byte_count && !is_former_host) return tl::unexpected(byte_count.error());
   }
   return load_cluster_config(directory);
 }
