@@ -1,5 +1,5 @@
 // An arena rig on separate machines. CUELOCK_LOAD_SCALE multiplies the duration of each load, and
-// CUELOCK_LOAD_SEED replaces the seed.
+// CUELOCK_LOAD_SEED replaces the seed, and CUELOCK_LOAD_SINKS the number of sinks.
 
 #include <cstdlib>
 
@@ -42,7 +42,7 @@ class SlowNetworkTest : public Scenario {
                   const SurfaceSet& excluded_surfaces = {}) {
     const auto seed = read_load_setting("CUELOCK_LOAD_SEED");
     duration_ = duration * read_load_setting("CUELOCK_LOAD_SCALE");
-    start_cluster(make_rig(5, 48), profile, seed);
+    start_cluster(make_rig(5, 48, read_load_setting("CUELOCK_LOAD_SINKS")), profile, seed);
     load_.emplace(*cluster_, duration_, seed, excluded_surfaces);
   }
 
