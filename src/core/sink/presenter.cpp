@@ -222,15 +222,23 @@ void Presenter::prepare_release(LogPosition position) {
   }
 }
 
-void Presenter::update_players(const ReleaseDecision& decision) {
-  // The witness learns each release first.
+PairShare Presenter::get_pair_share() const {
+  PairShare share{.doubt_frame = member_.state.doubts.find_first_frame()};
   const auto& round = member_.round;
-  release_publisher_.set_early_updates(
-      round.witness == context_.id || round.members.empty() ||
-      (context_.rig.get_pair(round.witness) != pair_ &&
-       std::ranges::find(round.members, pair_, [&](const SinkMember& member) {
-         return context_.rig.get_pair(member.sink);
-       })->sink == context_.id));
+  const auto index = context_.rig.get_sink_index(context_.id);
+  const auto partner = context_.rig.get_sink(index ^ 1U);
+  if (round.find_member(partner) == nullptr) return share;
+  share.slot = index % kSlotCount;
+  // The witness learns each release first, and the arbiter has other work.
+  const auto get_rank = [&](NodeId sink) {
+    return std::tuple(sink == round.witness, sink != round.arbiter, sink);
+  };
+  share.sends_early_updates = get_rank(context_.id) > get_rank(partner);
+  return share;
+}
+
+void Presenter::update_players(const ReleaseDecision& decision) {
+  if (log_.is_paired) release_publisher_.set_share(get_pair_share());
   release_publisher_.poll(log_.get_offered_position(), log_.store.get_release(), decision,
                           log_.confirmations.get_missing_surfaces());
   const auto previous_count = repair_count_;

@@ -54,6 +54,7 @@ class Presenter {
   /// Returns the surfaces that were not blank.
   SurfaceSet present_tick(Duration lateness, const SurfaceSet& out_of_service);
   void check_executions(const SurfaceSet& presented, const SurfaceSet& out_of_service);
+  [[nodiscard]] PairShare get_pair_share() const;
   void repair_losses();
   [[nodiscard]] LocalTime get_tick_deadline() const;
 

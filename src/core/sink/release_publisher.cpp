@@ -66,15 +66,16 @@ void ReleasePublisher::announce_release(std::optional<ShowFrame> blocked_frame) 
   const auto render_start = clock_.to_local_time(rig.get_render_start(frame));
   const auto lead = kMinAnnouncementLead + load_.get_load().cutoff_advance;
   // Another release for this frame would need another announcement.
-  if (!context_.check_deadline(
-          blocked_frame == frame
-              ? clock_.to_local_time(rig.get_cutoff(frame) - load_.get_load().cutoff_advance)
-              : render_start - lead))
-    return;
+  const auto cutoff = clock_.to_local_time(rig.get_cutoff(frame) - load_.get_load().cutoff_advance);
+  auto due_time = blocked_frame == frame ? cutoff : render_start - lead;
+  if (share_.doubt_frame == frame) due_time = cutoff + context_.round_trip;
+  if (!context_.check_deadline(due_time)) return;
 
   const bool is_urgent =
       std::exchange(cue_frame_, std::nullopt) == frame &&
       render_start - context_.now < std::max(kMinDeferredLead, 2 * context_.round_trip);
+  if (frame > announced_frame_) previous_announced_release_ = announced_release_;
+  announced_release_ = release_;
   announced_frame_ = std::max(announced_frame_, frame);
   is_announcement_needed_ = false;
   const auto previous_render_start = clock_.to_local_time(rig.get_render_start(frame - 1));
@@ -87,6 +88,9 @@ void ReleasePublisher::announce_release(std::optional<ShowFrame> blocked_frame) 
           process->release >= release_)
         continue;
       is_announcement_needed_ = true;
+      if (share_.slot && share_.slot != rig.get_slot(player) && status.on_air &&
+          process->release >= previous_announced_release_)
+        continue;
       auto& link = links_[player.value];
       if (link.release == release_ && link.send_time >= previous_render_start) continue;
       // A player of a blank surface may not be rendering yet, and would then wake too late.
@@ -122,7 +126,7 @@ void ReleasePublisher::request_reports(const ReleaseDecision& decision,
   // The wait ends only with the last answer, so the budget must cover all of them. Many answers
   // would delay the holds that are on their way.
   const bool is_small = std::ssize(optional) <= kMaxConcurrentRequestCount;
-  if (sends_early_updates_ && !optional.empty() &&
+  if (share_.sends_early_updates && !optional.empty() &&
       (is_small || decision.blocking_surfaces.empty()) &&
       context_.check_deadline(std::max(load_.get_ready_time(2 * std::ssize(optional)),
                                        is_small ? kDistantPast : players_.get_idle_time())))

@@ -7,6 +7,17 @@
 
 namespace cuelock {
 
+/// How the two members of a pair divide the messages to their players, who answer both.
+struct PairShare {
+  /// The players to which this sink announces. It serves the others only if they fall behind. Each
+  /// surface thus hears from both sinks.
+  std::optional<std::size_t> slot;
+  /// It sends the messages from the budget.
+  bool sends_early_updates = true;
+  /// The earliest frame for which it awaits a release or a close.
+  std::optional<ShowFrame> doubt_frame;
+};
+
 /// Tells players the release, and asks for the holds and confirmations that the cue path awaits.
 /// Each message has the entries that its player has not held, if they fit one datagram.
 ///
@@ -27,8 +38,7 @@ class ReleasePublisher {
   /// `limit` is the position that the players should hold.
   void poll(LogPosition limit, LogPosition release, const ReleaseDecision& decision,
             const SurfaceSet& unconfirmed_surfaces);
-  /// Players answer both sinks of a pair, so only one of them sends the messages from the budget.
-  void set_early_updates(bool is_enabled) { sends_early_updates_ = is_enabled; }
+  void set_share(const PairShare& share) { share_ = share; }
   /// Called when the players start to render a frame.
   void start_tick() { tick_release_ = release_; }
   /// Repeats the release to the players that are not `delivered` and may have rendered `frame`
@@ -73,7 +83,10 @@ class ReleasePublisher {
   LocalTime blocked_time_ = kDistantFuture;
   /// Set until an announcement finds that every player has the release.
   bool is_announcement_needed_ = false;
-  bool sends_early_updates_ = true;
+  PairShare share_;
+  /// The release at the last announcement for an earlier frame, and at the last of all.
+  LogPosition previous_announced_release_;
+  LogPosition announced_release_;
   ShowFrame announced_frame_;
   /// The earliest among the cues that were released since the last announcement.
   std::optional<ShowFrame> cue_frame_;
