@@ -11,8 +11,10 @@ constexpr std::size_t kMaxDoubtStepCount = 8;
 }  // namespace
 
 void DoubtList::add_entry(LogIndex index, ShowFrame frame) {
-  while (!steps.empty() && steps.back().frame >= frame) steps.pop_back();
-  if (steps.size() < kMaxDoubtStepCount) steps.push_back({index, frame});
+  auto first_index = index;
+  for (; !steps.empty() && steps.back().frame >= frame; steps.pop_back())
+    first_index = steps.back().first_index;
+  if (steps.size() < kMaxDoubtStepCount) steps.push_back({first_index, index, frame});
   steps.back().last_index = index;
 }
 
@@ -21,10 +23,8 @@ void DoubtList::remove_through(LogIndex index) {
 }
 
 void DoubtList::remove_after(LogIndex index) {
-  const auto step = std::ranges::lower_bound(steps, index, {}, &Step::last_index);
-  if (step == steps.end()) return;
-  step->last_index = index;
-  steps.erase(step + 1, steps.end());
+  steps.erase(std::ranges::upper_bound(steps, index, {}, &Step::first_index), steps.end());
+  if (!steps.empty()) steps.back().last_index = std::min(steps.back().last_index, index);
 }
 
 std::optional<ShowFrame> DoubtList::find_first_frame(LogIndex index) const {

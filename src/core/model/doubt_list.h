@@ -10,14 +10,15 @@ namespace cuelock {
 /// The frames that depend on the entries that a sink has held and whose release is undecided. They
 /// are recorded with the hold, because an uncommitted Reschedule may later move them in the log.
 struct DoubtList {
-  /// No entry after the previous step has an earlier frame.
+  /// No entry from `first_index` on has an earlier frame.
   struct Step {
+    LogIndex first_index;
     LogIndex last_index;
     ShowFrame frame;
     bool operator==(const Step&) const = default;
   };
 
-  /// Ascending in both fields.
+  /// Ascending in every field.
   std::vector<Step> steps;
 
   /// Entries are added in log order.

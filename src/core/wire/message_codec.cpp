@@ -55,7 +55,7 @@ CUELOCK_SCHEMA(LevelCopy, moves, sequence)
 CUELOCK_SCHEMA(LevelCopyReply, copy_sender, sequence)
 CUELOCK_SCHEMA(TimecodeReading, source, rank, timecode, rolling)
 CUELOCK_SCHEMA(TimecodeReport, reading, frame_start)
-CUELOCK_SCHEMA(DoubtList::Step, last_index, frame)
+CUELOCK_SCHEMA(DoubtList::Step, first_index, last_index, frame)
 CUELOCK_SCHEMA(DoubtList, steps)
 // The marker stores these two, so only ever append to them.
 CUELOCK_SCHEMA(MemberState, id, release, held, doubts, proposal, is_closed, is_sealed)

@@ -11,7 +11,7 @@ namespace {
 
 TEST(DoubtListTest, IsExactForAscendingFrames) {
   DoubtList doubts;
-  for (const auto [index, frame] : {std::pair(1, 10), {2, 10}, {3, 11}, {5, 12}})
+  for (const auto& [index, frame] : {std::pair(1, 10), {2, 10}, {3, 11}, {5, 12}})
     doubts.add_entry(LogIndex(index), ShowFrame(frame));
   EXPECT_EQ(doubts.find_first_frame(LogIndex(1)), ShowFrame(10));
   doubts.remove_through(LogIndex(2));

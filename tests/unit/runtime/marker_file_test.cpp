@@ -7,6 +7,7 @@
 #include "system/notifier.h"
 #include "system/system_call.h"
 #include "system/temporary_directory.h"
+#include "wire/message_codec.h"
 
 namespace cuelock {
 namespace {
@@ -26,7 +27,7 @@ TEST_F(MarkerFileTest, DistinguishesZerosFromNoMarker) {
 }
 
 TEST_F(MarkerFileTest, IgnoresAnUnknownVersion) {
-  write_file(path, "\x03");
+  write_file(path, "\x04");
   EXPECT_EQ(MarkerFile(path).read_marker(), std::nullopt);
 }
 
@@ -38,6 +39,25 @@ TEST_F(MarkerFileTest, MigratesVersion1) {
     EXPECT_EQ(MarkerFile(path).read_marker(), expected.at(slot));
     EXPECT_EQ(MarkerFile(path).read_marker(), expected.at(slot));
   }
+}
+
+TEST_F(MarkerFileTest, MigratesVersion2) {
+  const std::array<std::uint64_t, 14> words{2, 1, 0, 0, 0, 0, 0, 0, 21, 22, 23, 24, 25, 26};
+  write_file(path, {reinterpret_cast<const char*>(words.data()), sizeof words});
+  EXPECT_EQ(MarkerFile(path).read_marker(), (Marker{21, 22, 23, 24, 25, 26}));
+  EXPECT_EQ(MarkerFile(path).read_member_marker(), "");
+}
+
+TEST_F(MarkerFileTest, KeepsTheMemberPartUntilTheRemoval) {
+  MemberMarker marker;
+  const LogPosition position{Term(INT64_MAX), LogIndex(std::int64_t{1} << 40U)};
+  marker.round.members.assign(kMaxSinkCount, {kFirstSpareId, Incarnation(UINT64_MAX), position});
+  marker.round.epochs.assign(kMaxSinkCount / 2, position);
+  MarkerFile(path).write_member_marker(encode_member_marker(marker));
+  MarkerFile(path).write_marker(Marker{});
+  EXPECT_EQ(decode_member_marker(MarkerFile(path).read_member_marker()), marker);
+  MarkerFile(path).write_marker(std::nullopt);
+  EXPECT_EQ(MarkerFile(path).read_member_marker(), "");
 }
 
 TEST_F(MarkerFileTest, HasOneOwnerAtATime) {

@@ -4,7 +4,7 @@
 
 #include "support/core_fixtures.h"
 
-namespace cuelock {
+namespace cuelock::fixtures {
 namespace {
 
 LogPosition make_position(std::int64_t index) {
@@ -52,7 +52,9 @@ struct RoundPlannerTest : testing::Test {
   [[nodiscard]] RoundInputs get_inputs() const {
     return {rig, context.now, previous, {}, reports, evidence, hosts, out_of_service};
   }
-  [[nodiscard]] SinkRound plan_next_round() const { return plan_round(make_position(9), get_inputs()); }
+  [[nodiscard]] SinkRound plan_next_round() const {
+    return plan_round(make_position(9), get_inputs());
+  }
 };
 
 TEST_F(RoundPlannerTest, SilentArbiterIsReplacedByTheSealedWitness) {
@@ -126,4 +128,4 @@ TEST_F(RoundPlannerTest, CueIsUnconfirmedOnlyIfBothMembersSaySo) {
 }
 
 }  // namespace
-}  // namespace cuelock
+}  // namespace cuelock::fixtures

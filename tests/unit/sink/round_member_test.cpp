@@ -5,7 +5,7 @@
 #include "support/core_fixtures.h"
 #include "wire/operation_codec.h"
 
-namespace cuelock {
+namespace cuelock::fixtures {
 namespace {
 
 constexpr LogPosition kRoundPosition{Term(1), LogIndex(1)};
@@ -22,7 +22,8 @@ Rig make_pair_rig() {
 struct MemberProcess {
   NodeContext context;
   SinkLog log;
-  RoundMember member{context, log, [this](LogPosition release) { log.advance_release(release, {}); }};
+  RoundMember member{context, log,
+                     [this](LogPosition release) { log.advance_release(release, {}); }};
 
   MemberProcess(const Rig& rig, NodeId id, Incarnation incarnation, Disk& disk)
       : context{rig, id, incarnation}, log(context, disk) {
@@ -34,7 +35,9 @@ struct MemberProcess {
     log.follow_log();
   }
   [[nodiscard]] const MemberState& get_state() const { return member.get_marker().state; }
-  [[nodiscard]] bool is_in_doubt() const { return get_state().doubts.find_first_frame().has_value(); }
+  [[nodiscard]] bool is_in_doubt() const {
+    return get_state().doubts.find_first_frame().has_value();
+  }
   void send_updates(MemberProcess& receiver) {
     member.flush({});
     for (const auto& update : take_messages<MemberUpdate>(context))
@@ -45,8 +48,8 @@ struct MemberProcess {
 /// Both members have held the cue, and the arbiter knows that.
 struct RoundMemberTest : testing::Test {
   Rig rig = make_pair_rig();
-  MemoryDisk arbiter_disk;
-  MemoryDisk witness_disk;
+  ManualDisk arbiter_disk;
+  ManualDisk witness_disk;
   MemberProcess arbiter{rig, rig.get_sink(0), Incarnation(7), arbiter_disk};
   MemberProcess witness{rig, rig.get_sink(1), Incarnation(9), witness_disk};
   SinkRound round{.position = kRoundPosition,
@@ -141,4 +144,4 @@ TEST_F(RoundMemberTest, RestartKeepsTheHoldOnlyWithTheMarker) {
 }
 
 }  // namespace
-}  // namespace cuelock
+}  // namespace cuelock::fixtures
