@@ -4,6 +4,7 @@
 #include <string>
 
 #include "sim/checkers/consensus_checker.h"
+#include "sim/checkers/display_checker.h"
 #include "sim/checkers/durability_checker.h"
 #include "sim/checkers/fader_checker.h"
 #include "sim/checkers/hold_checker.h"
@@ -75,6 +76,8 @@ class Simulation final : private Observer {
   HoldChecker hold_checker_{cluster_};
   TimingChecker timing_checker_{cluster_};
   TakeoverChecker takeover_checker_{cluster_, timing_checker_};
+  MemberChecker member_checker_{cluster_};
+  DisplayChecker display_checker_{cluster_, member_checker_};
   MuteChecker mute_checker_{cluster_};
   PressChecker press_checker_{cluster_};
   FaderChecker fader_checker_{cluster_};

@@ -336,6 +336,18 @@ void Tracer::observe_timecode(const TimecodeFrame& frame) {
                          frame.is_stopped ? " stopped" : suffix));
 }
 
+void Tracer::observe_member_marker(NodeId sink, const MemberMarker& marker) {
+  const auto& round = marker.round;
+  if (std::exchange(rounds_[sink], round.position) == round.position) return;
+  auto text = fmt::format(
+      "round {} {} arbiter={} witness={} release={} kept={} era={} members:", get_name(sink),
+      format_position(round.position), get_name(round.arbiter), get_name(round.witness),
+      round.release.index.value, round.kept.index.value, format_position(round.era));
+  for (const auto& member : round.members)
+    text += fmt::format(" {}/{}", get_name(member.sink), member.joined_round.index.value);
+  write_line(text);
+}
+
 void Tracer::observe_assertion(NodeId sink, const EpochAssertion& assertion) {
   write_line(fmt::format("assertion {} epoch={} first_tick={}", get_name(sink),
                          format_position(assertion.epoch), assertion.first_tick.value));
@@ -343,10 +355,10 @@ void Tracer::observe_assertion(NodeId sink, const EpochAssertion& assertion) {
 
 void Tracer::observe_sink_tick(NodeId sink, const ClosedTick& tick) {
   if (!cluster_.get_rig().has_sink_pairs()) return;
-  write_tick(
-      fmt::format("output {} epoch={} lateness={} muted={}", get_name(sink),
-                  format_position(tick.sink_epoch), format_seconds(tick.lateness), tick.muted),
-      tick);
+  write_tick(fmt::format("output {} epoch={} lateness={} muted={} in_doubt={}", get_name(sink),
+                         format_position(tick.sink_epoch), format_seconds(tick.lateness),
+                         tick.muted, tick.is_in_doubt),
+             tick);
 }
 
 void Tracer::observe_tick(const ClosedTick& tick) {

@@ -23,6 +23,7 @@ class Tracer final : public Observer {
   void observe_sink_attempt(const SinkAttempt& attempt) override;
   void observe_level(const LevelAttempt& attempt) override;
   void observe_timecode(const TimecodeFrame& frame) override;
+  void observe_member_marker(NodeId sink, const MemberMarker& marker) override;
   void observe_assertion(NodeId sink, const EpochAssertion& assertion) override;
   void observe_sink_tick(NodeId sink, const ClosedTick& tick) override;
   void observe_tick(const ClosedTick& tick) override;
@@ -39,6 +40,7 @@ class Tracer final : public Observer {
 
   Cluster& cluster_;
   std::ostream& output_;
+  std::map<NodeId, LogPosition> rounds_;
 };
 
 /// With microsecond precision.

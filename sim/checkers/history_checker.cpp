@@ -38,16 +38,18 @@ ReleasedLog::ReleasedLog(const Cluster& cluster)
     : evidence{cluster.get_rig(), collect_logs(cluster)},
       interpreter(verify::select_authoritative_log(evidence.logs), report) {
   interpreter.release_entries(verify::find_stored_release(evidence.logs));
-  if (const auto& sink = cluster.get_host(evidence.rig.get_first_sink()); sink.is_running()) {
-    interpreter.release_entries(sink.get_status().release_index);
+  for (const auto sink : cluster.get_sinks()) {
+    const auto& host = cluster.get_host(sink);
+    if (host.is_running()) interpreter.release_entries(host.get_status().release_index);
   }
 }
 
 HistoryChecker::HistoryChecker(const Cluster& finished_cluster)
-    : verifier_(collect_evidence(finished_cluster)) {}
+    : has_sink_pairs_(finished_cluster.get_rig().has_sink_pairs()),
+      verifier_(collect_evidence(finished_cluster)) {}
 
-void HistoryChecker::observe_sink_start(NodeId sink, bool has_marker) {
-  if (sink >= kSecondSinkId) return;
+void HistoryChecker::observe_sink_start(NodeId /*sink*/, bool has_marker) {
+  if (has_sink_pairs_) return;
   verifier_.begin_sink_run(has_marker ? SinkMarker::kKept : SinkMarker::kPossiblyLost);
 }
 
@@ -67,6 +69,7 @@ VerificationReport TickBuffer::check_history(const Cluster& finished_cluster) co
     checker.observe_sink_start(finished_cluster.get_sinks().front(), has_marker);
     for (const auto& tick : ticks) checker.observe_tick(tick);
   }
+  for (const auto& displayed : displayed_ticks_) checker.observe_displayed_tick(displayed);
   return checker.finish_report();
 }
 

@@ -23,21 +23,32 @@ class HistoryChecker final : public Observer {
   explicit HistoryChecker(const Cluster& finished_cluster);
 
   void observe_sink_start(NodeId sink, bool has_marker) override;
-  void observe_tick(const ClosedTick& tick) override { verifier_.check_tick(tick); }
+  void observe_displayed_tick(const DisplayedTick& displayed) override {
+    verifier_.check_displayed_tick(displayed);
+  }
+  void observe_tick(const ClosedTick& tick) override {
+    if (!has_sink_pairs_) verifier_.check_tick(tick);
+  }
 
   /// Throws the first violation in the report.
   VerificationReport finish_report();
 
  private:
+  bool has_sink_pairs_;
   Verifier verifier_;
 };
 
 class TickBuffer final : public Observer {
  public:
-  void observe_sink_start(NodeId sink, bool has_marker) override {
-    if (sink < kSecondSinkId) sink_runs_.push_back({has_marker});
+  void observe_sink_start(NodeId /*sink*/, bool has_marker) override {
+    sink_runs_.push_back({has_marker});
   }
-  void observe_tick(const ClosedTick& tick) override { sink_runs_.back().ticks.push_back(tick); }
+  void observe_displayed_tick(const DisplayedTick& displayed) override {
+    displayed_ticks_.push_back(displayed);
+  }
+  void observe_tick(const ClosedTick& tick) override {
+    if (displayed_ticks_.empty()) sink_runs_.back().ticks.push_back(tick);
+  }
 
   /// Passes the buffered ticks of `finished_cluster` to a HistoryChecker.
   VerificationReport check_history(const Cluster& finished_cluster) const;
@@ -49,6 +60,7 @@ class TickBuffer final : public Observer {
   };
 
   std::vector<SinkRun> sink_runs_;
+  std::vector<DisplayedTick> displayed_ticks_;
 };
 
 }  // namespace cuelock::sim

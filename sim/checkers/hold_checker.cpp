@@ -1,11 +1,15 @@
 #include "sim/checkers/hold_checker.h"
 
+#include <numeric>
 #include <ranges>
 
 #include "wire/operation_codec.h"
 
 namespace cuelock::sim {
 namespace {
+
+/// The arbiter of sink pairs may use a member's permission until it closes the round.
+constexpr Duration kMaxPermissionAge = 50ms;
 
 bool needs_hold(const StampedRequest& stamped, SurfaceId surface) {
   const auto* cue = stamped.get_plain_cue();
@@ -23,6 +27,19 @@ HoldChecker::HoldChecker(Cluster& cluster)
   cluster.add_observer(*this);
 }
 
+void HoldChecker::observe_member_marker(NodeId sink, const MemberMarker& marker) {
+  const auto& round = marker.round;
+  if (round.position < round_) return;
+  // The proposals that the round has not released are void.
+  if (std::exchange(round_, round.position) != round.position)
+    releases_.erase(releases_.upper_bound(round.release.index), releases_.end());
+  if (sink != round.arbiter || marker.state.proposal <= round.release) return;
+  const auto index = marker.state.proposal.index;
+  releases_.try_emplace(
+      index,
+      Release{held_indexes_, round.members.size() > 1 ? index : std::ranges::max(held_indexes_)});
+}
+
 void HoldChecker::observe_message(NodeId sender, NodeId /*destination*/, const Message& message,
                                   std::optional<GlobalTime> /*arrival*/) {
   if (const auto* report = std::get_if<PlayerReport>(&message)) {
@@ -31,29 +48,36 @@ void HoldChecker::observe_message(NodeId sender, NodeId /*destination*/, const M
     if (report->held.index <= held_index) return;
     held_index = report->held.index;
     hold_frames_[surface.value][held_index] = report->rendered_frame;
-  } else if (const auto* release = std::get_if<ReleaseReport>(&message)) {
-    releases_.try_emplace(release->release.index, held_indexes_);
+  } else if (const auto* release = std::get_if<ReleaseReport>(&message);
+             release != nullptr && !rig_.has_sink_pairs()) {
+    releases_.try_emplace(release->release.index,
+                          Release{held_indexes_, std::ranges::max(held_indexes_)});
   }
 }
 
-void HoldChecker::observe_tick(const ClosedTick& tick) {
-  if (presentations_.empty() || presentations_.back().first != tick.release_index)
-    presentations_.emplace_back();
-  presentations_.back() = {tick.release_index, {}};
-  auto& presented = presentations_.back().second;
-  for (const auto& classified : tick.records) {
-    if (classified.verdict == Verdict::kPresented)
-      presented.insert(rig_.get_surface(classified.player));
-  }
+void HoldChecker::observe_sink_tick(NodeId sink, const ClosedTick& tick) {
+  auto& recent = recent_presentations_[sink];
+  recent.push_back(find_presented_surfaces(rig_, tick));
+  if (!rig_.has_sink_pairs()
+          ? recent.size() > 1
+          : std::ssize(recent) > rig_.frame_rate.count_frames(kMaxPermissionAge) + 1)
+    recent.pop_front();
+  auto& presentations = presentations_[sink];
+  if (presentations.empty() || presentations.back().first != tick.release_index)
+    presentations.emplace_back();
+  presentations.back() = {tick.release_index, std::accumulate(recent.begin(), recent.end(),
+                                                              SurfaceSet(), std::bit_or())};
 }
 
 bool HoldChecker::was_presented(SurfaceId surface, LogIndex index) const {
-  // A sink that has lost its release makes it again.
-  bool is_released = true;
-  for (const auto& [release_index, presented] : presentations_ | std::views::reverse) {
-    if (std::exchange(is_released, release_index >= index) && release_index < index &&
-        presented.contains(surface))
-      return true;
+  for (const auto& [sink, presentations] : presentations_) {
+    // A sink that has lost its release makes it again.
+    bool is_released = true;
+    for (const auto& [release_index, presented] : presentations | std::views::reverse) {
+      if (std::exchange(is_released, release_index >= index) && release_index < index &&
+          presented.contains(surface))
+        return true;
+    }
   }
   return false;
 }
@@ -66,8 +90,10 @@ void HoldChecker::observe_reply(const Attempt& attempt) {
   for (const auto surface : reply.skipped_surfaces) required_surfaces.erase(surface);
   const auto release = releases_.lower_bound(reply.log_index);
   for (const auto surface : required_surfaces.to_vector()) {
-    if (release != releases_.end() && release->second[surface.value] >= reply.log_index) continue;
-    if (release != releases_.end() && std::ranges::max(release->second) >= reply.log_index &&
+    if (release != releases_.end() &&
+        release->second.held_indexes[surface.value] >= reply.log_index)
+      continue;
+    if (release != releases_.end() && release->second.copied_index >= reply.log_index &&
         !needs_hold(stamped, surface) && was_presented(surface, reply.log_index))
       continue;
     // A kept entry is released without a hold. Its surface holds it by its frame, or is named.

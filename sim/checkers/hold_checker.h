@@ -14,21 +14,28 @@ class HoldChecker final : public Observer {
  public:
   explicit HoldChecker(Cluster& cluster);
 
+  void observe_member_marker(NodeId sink, const MemberMarker& marker) override;
   void observe_message(NodeId sender, NodeId destination, const Message& message,
                        std::optional<GlobalTime> arrival) override;
-  void observe_tick(const ClosedTick& tick) override;
+  void observe_sink_tick(NodeId sink, const ClosedTick& tick) override;
   void observe_reply(const Attempt& attempt) override;
 
  private:
   /// By surface: the highest index that any of its players has reported as held.
   using HeldIndexes = std::vector<LogIndex>;
 
+  struct Release {
+    HeldIndexes held_indexes;
+    /// The highest index that a player or a second sink had.
+    LogIndex copied_index;
+  };
+
   [[nodiscard]] const Log& get_latest_log() const;
   /// Whether the entry at `index` kept its frame because a lost sink may have released it.
   [[nodiscard]] bool is_kept(LogIndex index) const;
   /// Only the log entry has the surfaces of a transport command, and `affects_follows`.
   [[nodiscard]] StampedRequest read_request(const Attempt& attempt) const;
-  /// Whether `surface` was presented on the last tick before the release of `index`.
+  /// Whether `surface` was presented on the last tick before a sink permitted `index`.
   [[nodiscard]] bool was_presented(SurfaceId surface, LogIndex index) const;
 
   const Cluster& cluster_;
@@ -36,10 +43,13 @@ class HoldChecker final : public Observer {
   HeldIndexes held_indexes_;
   /// By surface, for each increase of its held index: the frame that the player was rendering.
   std::vector<std::map<LogIndex, ShowFrame>> hold_frames_{rig_.surfaces.size()};
-  /// By release index: `held_indexes_` when the sink first announced that release.
-  std::map<LogIndex, HeldIndexes> releases_;
-  /// For each release in turn, the surfaces presented on its last tick.
-  std::vector<std::pair<LogIndex, SurfaceSet>> presentations_;
+  /// By release index, as of when the sink first announced it or the arbiter proposed it.
+  std::map<LogIndex, Release> releases_;
+  LogPosition round_;
+  /// By sink: for each release in turn, the surfaces that could permit the next one.
+  std::map<NodeId, std::vector<std::pair<LogIndex, SurfaceSet>>> presentations_;
+  /// By sink: the surfaces presented on its last ticks.
+  std::map<NodeId, std::deque<SurfaceSet>> recent_presentations_;
 };
 
 }  // namespace cuelock::sim

@@ -13,8 +13,7 @@ constexpr Duration kMaxSinkClockOffset = 10ms;
 }  // namespace
 
 void MuteChecker::observe_sink_start(NodeId sink, bool /*has_marker*/) {
-  if (sink != cluster_.get_rig().get_first_sink()) return;
-  if (!std::exchange(sink_has_started_, true)) return;
+  if (started_sinks_.insert(sink).second) return;
   sink_restart_time_ = cluster_.get_time();
 }
 
@@ -24,6 +23,11 @@ void MuteChecker::observe_event(NodeId node, std::string_view name) {
   if (name == "stale_panic_order_unknown" && has_stalled_panic(node))
     writes_.push_back({true, cluster_.get_time()});
   if (name == "clock_behind_log") writes_.push_back({true, cluster_.get_time()});
+  if (name == "clock_era_started" && cluster_.get_rig().has_sink_pairs()) {
+    if (std::exchange(has_era_, true) || sink_restart_time_)
+      writes_.push_back({true, cluster_.get_time()});
+    return;
+  }
   // No node that the sink reached has kept running.
   if (name == "clock_era_started" && sink_restart_time_ &&
       *sink_restart_time_ >= replacement_time_) {
@@ -72,7 +76,7 @@ void MuteChecker::observe_sink_attempt(const SinkAttempt& attempt) {
   } else if (attempt.reply->status == ReplyStatus::kAcknowledged) {
     std::ranges::find(writes_, &attempt, &Write::attempt)->end = cluster_.get_time();
     // A mute needs no quorum, so a replaced sink can acknowledge it before its successor has it.
-    if (attempt.addressed_old_sink) {
+    if (attempt.addressed_old_sink && !cluster_.get_rig().has_sink_pairs()) {
       forwarded_writes_.push_back({&attempt, eras_.at(attempt.voter), cluster_.get_time()});
     } else {
       replace_writes_before(attempt.sent_at);
@@ -104,7 +108,27 @@ void MuteChecker::check_forwarded_writes() {
   });
 }
 
+void MuteChecker::observe_sink_tick(NodeId /*sink*/, const ClosedTick& tick) {
+  if (!cluster_.get_rig().has_sink_pairs()) return;
+  auto& is_explained = explained_values_[tick.tick];
+  for (const auto& write : writes_) is_explained.at(write.muted ? 1 : 0) = true;
+}
+
+void MuteChecker::observe_displayed_tick(const DisplayedTick& displayed) {
+  const auto& rig = cluster_.get_rig();
+  const auto tick = displayed.tick.tick;
+  const auto is_explained = explained_values_[tick];
+  explained_values_.erase(explained_values_.begin(), explained_values_.upper_bound(tick));
+  for (const auto surface : find_presented_surfaces(rig, displayed.tick).to_vector()) {
+    const bool is_muted = displayed.muted_surfaces.contains(surface);
+    if (is_explained.at(is_muted ? 1 : 0)) continue;
+    throw Violation("tick {} has muted={} on {}, which no current command explains", tick.value,
+                    is_muted, rig.surfaces[surface.value].name);
+  }
+}
+
 void MuteChecker::observe_tick(const ClosedTick& tick) {
+  if (cluster_.get_rig().has_sink_pairs()) return;
   check_forwarded_writes();
   if (std::ranges::count(writes_, tick.muted, &Write::muted) == 0) {
     throw Violation("tick {} has muted={}, which no current command explains", tick.tick.value,

@@ -17,6 +17,8 @@ class MuteChecker final : public Observer {
   void observe_request(const Attempt& attempt) override;
   void observe_reply(const Attempt& attempt) override;
   void observe_sink_attempt(const SinkAttempt& attempt) override;
+  void observe_sink_tick(NodeId sink, const ClosedTick& tick) override;
+  void observe_displayed_tick(const DisplayedTick& displayed) override;
   void observe_tick(const ClosedTick& tick) override;
 
  private:
@@ -48,9 +50,12 @@ class MuteChecker final : public Observer {
   std::vector<Write> writes_{{false, GlobalTime()}};
   /// True for an era that only a replaced sink has used so far.
   std::map<ShowTime, bool> pending_eras_{{ShowTime(), false}};
-  /// Unset during the first run of the sink.
+  /// Unset during the first run of every sink.
   std::optional<GlobalTime> sink_restart_time_;
-  bool sink_has_started_ = false;
+  std::set<NodeId> started_sinks_;
+  /// With sink pairs, by tick: whether a write explained an unmuted and a muted output.
+  std::map<ShowFrame, std::array<bool, 2>> explained_values_;
+  bool has_era_ = false;
   /// The latest submission of an acknowledged write.
   GlobalTime replacement_time_;
 };

@@ -5,7 +5,8 @@
 namespace cuelock::sim {
 
 /// P3's limit of 2 blank ticks, also during network faults. It counts the blank ticks since a
-/// player's last good record, until that player or the sink is really disrupted.
+/// player's last good record, until that player or the sink is really disrupted. With sink pairs,
+/// the limit holds for each member that is not in doubt.
 class TakeoverChecker final : public Observer {
  public:
   TakeoverChecker(Cluster& cluster, const TimingChecker& timing_checker)
@@ -13,6 +14,7 @@ class TakeoverChecker final : public Observer {
     cluster.add_observer(*this);
   }
 
+  void observe_displayed_tick(const DisplayedTick& displayed) override;
   void observe_tick(const ClosedTick& tick) override;
 
  private:
@@ -21,9 +23,13 @@ class TakeoverChecker final : public Observer {
     std::int64_t blank_count = 0;
   };
 
+  void check_output(NodeId sink, const ClosedTick& tick, const SurfaceSet& presented,
+                    GlobalTime time);
+
   Cluster& cluster_;
   const TimingChecker& timing_checker_;
-  std::map<NodeId, Standby> standbys_;
+  /// By sink, then player.
+  std::map<NodeId, std::map<NodeId, Standby>> standbys_;
 };
 
 }  // namespace cuelock::sim

@@ -73,13 +73,10 @@ GlobalTime TimingChecker::get_player_fault_end(NodeId player) const {
 }
 
 void TimingChecker::observe_tick(const ClosedTick& tick) {
+  if (rig_.has_sink_pairs()) return;
   const auto now = last_tick_time_ = cluster_.get_time();
   if (sink_lacks_prefix_) check_backfill(tick);
-  SurfaceSet presented;
-  for (const auto& classified : tick.records) {
-    if (classified.verdict == Verdict::kPresented)
-      presented.insert(rig_.get_surface(classified.player));
-  }
+  const auto presented = find_presented_surfaces(rig_, tick);
   if (!presented.empty()) last_presentation_time_ = now;
   if (cluster_.get_host(rig_.get_first_sink()).get_process_fault_end() + kCatchUpTimeout > now)
     return;
@@ -127,7 +124,7 @@ void TimingChecker::check_backfill(const ClosedTick& tick) {
 }
 
 void TimingChecker::observe_event(NodeId node, std::string_view name) {
-  if (!rig_.is_sink(node)) return;
+  if (!rig_.is_sink(node) || rig_.has_sink_pairs()) return;
   if (name == "backfill_started") {
     sink_lacks_prefix_ = true;
     restored_release_ = read_marked_release(cluster_);
@@ -148,8 +145,8 @@ bool TimingChecker::can_obtain_release(LogPosition release, NodeId player, Globa
          std::ranges::any_of(cluster_.get_voters(), has_release);
 }
 
-void TimingChecker::observe_sink_start(NodeId sink, bool has_marker) {
-  if (sink != rig_.get_first_sink()) return;
+void TimingChecker::observe_sink_start(NodeId /*sink*/, bool has_marker) {
+  if (rig_.has_sink_pairs()) return;
   restored_release_ = {};
   sink_lacks_prefix_ = false;
   if (!has_marker) return;

@@ -15,7 +15,8 @@ inline constexpr Duration kCatchUpTimeout = 250ms;
 inline constexpr Duration kReplyTimeout = 2s;
 
 /// Checks the time windows. Each check applies whenever the nodes and links that it depends on are
-/// free of faults, whatever happens to the others.
+/// free of faults, whatever happens to the others. With sink pairs, DisplayChecker judges the
+/// ticks.
 class TimingChecker final : public Observer {
  public:
   explicit TimingChecker(Cluster& cluster);

@@ -2,6 +2,7 @@
 
 #include "base/invariant.h"
 #include "voter/voter.h"
+#include "wire/message_codec.h"
 
 namespace cuelock::sim {
 namespace {
@@ -53,10 +54,16 @@ void Cluster::poll_host(Host& host) {
     for (auto* observer : observers_) observer->observe_delivery(host.get_id(), delivered);
   }
   if (rig_.get_role(host.get_id()) == Role::kVoter) polled_voter_ = &host;
+  if (auto& disk = host.get_disk(); disk.take_member_marker_change()) {
+    if (const auto marker = decode_member_marker(disk.read_member_marker())) {
+      for (auto* observer : observers_) observer->observe_member_marker(host.get_id(), *marker);
+    }
+  }
   // The displays are connected to the new sink, so an old one affects only the network.
   const bool is_old_sink = rig_.is_sink(host.get_id()) && &host != &get_host(host.get_id());
   if (!is_old_sink) {
     for (const auto& assertion : assertions) {
+      displays_.add_assertion(host.get_id(), assertion);
       for (auto* observer : observers_) observer->observe_assertion(host.get_id(), assertion);
     }
     for (const auto& tick : ticks) record_tick(host.get_id(), tick);
@@ -87,10 +94,16 @@ void Cluster::record_tick(NodeId sink, ClosedTick tick) {
   // The verifier compares it with the times of the attempts.
   tick.presented_at = LocalTime(get_time().time_since_epoch());
   const auto show_time = rig_.frame_rate.get_frame_start(tick.tick) + tick.lateness;
-  show_time_offset_ = show_time.time_since_epoch() - get_time().time_since_epoch();
+  if (displays_.has_current_epoch(sink, tick))
+    show_time_offset_ = show_time.time_since_epoch() - get_time().time_since_epoch();
   for (auto* observer : observers_) observer->observe_sink_tick(sink, tick);
-  if (sink != rig_.get_first_sink()) return;
+  if (rig_.has_sink_pairs()) return displays_.add_tick(sink, tick);
   for (auto* observer : observers_) observer->observe_tick(tick);
+}
+
+void Cluster::show_tick(const DisplayedTick& displayed) {
+  for (auto* observer : observers_) observer->observe_displayed_tick(displayed);
+  for (auto* observer : observers_) observer->observe_tick(displayed.tick);
 }
 
 void Cluster::deliver_reply(const AttemptReply& answer, bool addressed_old_sink) {
@@ -205,6 +218,7 @@ const LevelAttempt& Cluster::submit_level(NodeId voter, const Action& action, bo
 void Cluster::start_process(NodeId node) {
   auto& host = get_host(node);
   if (rig_.is_sink(node) && !host.is_running()) {
+    displays_.begin_sink_run(node);
     const bool has_marker = host.get_disk().has_current_marker();
     for (auto* observer : observers_) observer->observe_sink_start(node, has_marker);
   }

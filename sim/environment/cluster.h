@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "sim/environment/displays.h"
 #include "sim/environment/host.h"
 #include "sim/environment/network.h"
 #include "sim/environment/observer.h"
@@ -89,6 +90,7 @@ class Cluster {
  private:
   void poll_host(Host& host);
   void record_tick(NodeId sink, ClosedTick tick);
+  void show_tick(const DisplayedTick& displayed);
   void send_message(Host& sender, const OutgoingMessage& outgoing);
   /// The first datagram reaches the destination's queue at `arrival`.
   void deliver_message(const Host& sender, const OutgoingMessage& outgoing, GlobalTime arrival,
@@ -109,6 +111,7 @@ class Cluster {
   Random random_;
   Scheduler scheduler_;
   Network network_;
+  Displays displays_{scheduler_, rig_, [this](const auto& displayed) { show_tick(displayed); }};
   /// In the order of `nodes_`, followed by the duplicate hosts.
   std::vector<std::unique_ptr<Host>> hosts_;
   Host* polled_voter_ = nullptr;

@@ -9,6 +9,7 @@
 
 #include "model/node.h"
 #include "sim/environment/scheduler.h"
+#include "verify/display_merger.h"
 
 namespace cuelock::sim {
 
@@ -58,6 +59,15 @@ struct TimecodeFrame {
   bool is_stopped = false;
 };
 
+[[nodiscard]] inline SurfaceSet find_presented_surfaces(const Rig& rig, const ClosedTick& tick) {
+  SurfaceSet presented;
+  for (const auto& classified : tick.records) {
+    if (classified.verdict == Verdict::kPresented)
+      presented.insert(rig.get_surface(classified.player));
+  }
+  return presented;
+}
+
 /// Sees every effect of every node at the moment it happens. An observer may kill or pause the node
 /// that it is told about; the remaining effects of that poll are then lost or delayed.
 class Observer {
@@ -81,9 +91,13 @@ class Observer {
   virtual void observe_sink_attempt(const SinkAttempt& /*attempt*/) {}
   virtual void observe_level(const LevelAttempt& /*attempt*/) {}
   virtual void observe_timecode(const TimecodeFrame& /*frame*/) {}
+  /// A sink of a pair has changed it, on any of its hosts. Precedes the other effects of that poll.
+  virtual void observe_member_marker(NodeId /*sink*/, const MemberMarker& /*marker*/) {}
   virtual void observe_assertion(NodeId /*sink*/, const EpochAssertion& /*assertion*/) {}
   /// What one sink has recorded.
   virtual void observe_sink_tick(NodeId /*sink*/, const ClosedTick& /*tick*/) {}
+  /// Only with sink pairs. It precedes `observe_tick`, about one frame after the tick.
+  virtual void observe_displayed_tick(const DisplayedTick& /*displayed*/) {}
   /// What the displays show.
   virtual void observe_tick(const ClosedTick& /*tick*/) {}
 };

@@ -53,7 +53,8 @@ void SimulatedDisk::write_marker(const std::optional<Marker>& marker) {
   is_marker_outdated_ = is_marker_outdated_ && marker;
 }
 
-void SimulatedDisk::restore_outdated_marker(const Marker& marker) {
+void SimulatedDisk::restore_outdated_marker(const Marker& marker, std::string member_marker) {
+  member_marker_ = std::move(member_marker);
   marker_ = marker;
   is_marker_outdated_ = true;
 }

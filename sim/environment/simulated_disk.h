@@ -31,7 +31,14 @@ class SimulatedDisk final : public Disk {
   [[nodiscard]] std::optional<Marker> read_marker() override { return marker_; }
   void write_marker(const std::optional<Marker>& marker) override;
   [[nodiscard]] std::string read_member_marker() override { return member_marker_; }
-  void write_member_marker(std::string_view bytes) override { member_marker_ = bytes; }
+  void write_member_marker(std::string_view bytes) override {
+    member_marker_ = bytes;
+    is_member_marker_new_ = true;
+  }
+  /// True once after each write.
+  [[nodiscard]] bool take_member_marker_change() {
+    return std::exchange(is_member_marker_new_, false);
+  }
   [[nodiscard]] MemoryPageStore& get_page_store() override { return page_store_; }
 
   /// The write in progress is dropped, or stays in the cache: readable, but not yet durable.
@@ -46,7 +53,7 @@ class SimulatedDisk final : public Disk {
   /// For `duration`, the segments from `first` on are unreadable.
   void fail_reads(SegmentNumber first, Duration duration);
   /// Installs the marker of an earlier process, after another has run without it.
-  void restore_outdated_marker(const Marker& marker);
+  void restore_outdated_marker(const Marker& marker, std::string member_marker = {});
   void clear_faults();
   /// Destroys synced data: models an old, empty or corrupted disk. No process may be running.
   void replace_content(MemorySegments content);
@@ -91,6 +98,7 @@ class SimulatedDisk final : public Disk {
   std::uint64_t exit_count_ = 0;
   std::optional<Marker> marker_;
   std::string member_marker_;
+  bool is_member_marker_new_ = false;
   bool is_marker_outdated_ = false;
 
   Duration min_delay_{};

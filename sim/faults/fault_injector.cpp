@@ -1,5 +1,6 @@
 #include "sim/faults/fault_injector.h"
 
+#include "sim/checkers/timing_checker.h"
 #include "sim/tracer.h"
 
 namespace cuelock::sim {
@@ -18,10 +19,21 @@ FaultInjector::FaultInjector(Cluster& cluster, Triggers& triggers, const FaultOp
       network_(cluster.get_network()),
       options_(options),
       end_(cluster.get_time() + duration) {
+  auto kinds = list_fault_kinds();
+  if (options.has_single_failures) {
+    kinds = list_single_failures();
+  } else if (rig_.has_sink_pairs()) {
+    std::ranges::copy(list_single_failures(), std::back_inserter(kinds));
+    std::ranges::copy(list_multiple_failures(), std::back_inserter(kinds));
+  }
   while (enabled_kinds_.empty()) {
-    for (const auto& kind : list_fault_kinds()) {
+    for (const auto& kind : kinds) {
       if (random_.draw_chance(options.enabled_percent)) enabled_kinds_.push_back(kind);
     }
+  }
+  if (options.has_single_failures) {
+    schedule_single_failure();
+    return;
   }
   const auto first_delay = random_.draw_duration(0s, std::min(duration, options.mean_interval));
   schedule_step(first_delay, [this] {
@@ -45,13 +57,37 @@ void FaultInjector::schedule_next_fault() {
   });
 }
 
+void FaultInjector::schedule_single_failure() {
+  schedule_step(random_.draw_duration(50ms, 100ms), [this] {
+    if (cluster_.get_fault_end() + kRecoveryTimeout + 50ms < cluster_.get_time() &&
+        !triggers_.has_pending_triggers()) {
+      if (random_.draw_chance(options_.triggered_percent)) {
+        triggers_.run_after_message(
+            [this](const Message& message) {
+              return is_message<MemberUpdate>(message) && random_.draw_chance(10);
+            },
+            [this](NodeId node) { inject_random_fault(node); });
+      } else {
+        inject_random_fault(draw_node());
+      }
+    }
+    schedule_single_failure();
+  });
+}
+
+std::size_t FaultInjector::draw_message_type() {
+  // The types that only sink pairs send are last.
+  return random_.draw_index(rig_.has_sink_pairs() ? std::variant_size_v<Message>
+                                                  : Message(MemberUpdate()).index());
+}
+
 void FaultInjector::arm_trigger() {
   const auto inject = [this](NodeId node) { inject_random_fault(node); };
   if (random_.draw_chance(40)) {
     triggers_.run_after_event([this](auto /*name*/) { return random_.draw_chance(30); }, inject);
     return;
   }
-  const auto type_index = random_.draw_index(std::variant_size_v<Message>);
+  const auto type_index = draw_message_type();
   const auto has_type = [this, type_index](const Message& message) {
     return message.index() == type_index && random_.draw_chance(50);
   };
@@ -107,6 +143,7 @@ NodeList FaultInjector::draw_group(NodeId member) {
 bool FaultInjector::is_target(Target target, NodeId node) const {
   const auto role = rig_.get_role(node);
   if (target == Target::kVoter) return role == Role::kVoter;
+  if (target == Target::kSink) return role == Role::kSink;
   if (target == Target::kPlayer) return role == Role::kPlayer;
   return target == Target::kAnyNode || role != Role::kPlayer;
 }

@@ -17,6 +17,8 @@ struct FaultOptions {
   std::int64_t triggered_percent = 0;
   Duration mean_interval{};
   Duration max_duration{};
+  /// For sink pairs: only failures that no display may show, each after the recovery from the last.
+  bool has_single_failures = false;
 };
 
 /// Injects random, overlapping faults within the fault model of docs/internals/simulator.md.
@@ -27,7 +29,7 @@ class FaultInjector {
                 Duration duration);
 
  private:
-  enum class Target : std::uint8_t { kAnyNode, kVoter, kVoterOrSink, kPlayer };
+  enum class Target : std::uint8_t { kAnyNode, kVoter, kVoterOrSink, kSink, kPlayer };
 
   struct FaultKind {
     std::string_view name;
@@ -37,6 +39,8 @@ class FaultInjector {
 
   [[nodiscard]] static std::vector<FaultKind> list_fault_kinds();
   void schedule_next_fault();
+  void schedule_single_failure();
+  [[nodiscard]] std::size_t draw_message_type();
   void arm_trigger();
   /// Hits `node`, or a random node if the drawn kind does not apply to its role.
   void inject_random_fault(NodeId node);
@@ -74,13 +78,37 @@ class FaultInjector {
   void cut_group(const NodeList& group, Duration duration);
   void degrade_links(NodeId node, const LinkFault& fault, Duration duration);
 
+  // Faults of sink pairs, in pair_faults.cpp.
+  [[nodiscard]] static std::vector<FaultKind> list_single_failures();
+  [[nodiscard]] static std::vector<FaultKind> list_multiple_failures();
+  void crash_silently(NodeId node, Duration duration);
+  void pause_repeatedly(NodeId node, Duration duration);
+  void cut_one_direction(NodeId node, Duration duration);
+  void cut_one_link(NodeId node, Duration duration);
+  void reboot_rack(NodeId node, Duration duration);
+  void cut_off_rack(NodeId node, Duration duration);
+  void flap_rack(NodeId node, Duration duration);
+  void degrade_rack(NodeId node, Duration duration);
+  void lose_sink_and_leader(NodeId node, Duration duration);
+  void lose_sink_and_quorum(NodeId node, Duration duration);
+  void lose_both_roles(NodeId node, Duration duration);
+  void restart_in_turn(NodeId node, Duration duration);
+  void lose_sink_and_voters(NodeId sink, const NodeList& voters, Duration duration);
+  /// Crashes, pauses, reboots or isolates it.
+  void lose_node(NodeId node, Duration duration);
+  /// Calls `inject` with the length of each repetition.
+  void repeat_fault(Duration duration, const std::function<void(Duration)>& inject);
+  /// Affects the links between the rack of `node` and the other racks.
+  void add_uplink_fault(NodeId node, const LinkFault& fault, Duration duration);
+
   // Storage faults.
   void delay_media(NodeId node, Duration duration);
   void delay_disks(NodeId node, Duration duration);
   void fail_disk(NodeId node, Duration duration);
   void fail_reads(NodeId node, Duration duration);
   void outdate_marker(NodeId node, Duration duration);
-  void restore_marker(Host& host, const Marker& marker, Duration duration);
+  void restore_marker(Host& host, const Marker& marker, const std::string& member_marker,
+                      Duration duration);
   void erase_disk(NodeId node, Duration duration);
   void erase_sink_without_voters(NodeId node, Duration duration);
   void roll_back_disk(NodeId node, Duration duration);

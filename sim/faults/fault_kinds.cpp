@@ -144,7 +144,7 @@ void FaultInjector::drop_messages(NodeId node, Duration duration) {
 }
 
 void FaultInjector::drop_message_type(NodeId node, Duration duration) {
-  const auto type_index = random_.draw_index(std::variant_size_v<Message>);
+  const auto type_index = draw_message_type();
   const auto filter = [type_index](const Message& message) {
     return message.index() == type_index;
   };
@@ -216,22 +216,25 @@ void FaultInjector::fail_reads(NodeId node, Duration duration) {
 void FaultInjector::outdate_marker(NodeId node, Duration duration) {
   auto& host = cluster_.get_host(node);
   const auto marker = host.get_disk().read_marker();
+  const auto member_marker = host.get_disk().read_member_marker();
   reboot_host(node, duration);
-  if (marker) restore_marker(host, *marker, duration);
+  if (marker) restore_marker(host, *marker, member_marker, duration);
 }
 
-void FaultInjector::restore_marker(Host& host, const Marker& marker, Duration duration) {
+void FaultInjector::restore_marker(Host& host, const Marker& marker,
+                                   const std::string& member_marker, Duration duration) {
   const auto node = host.get_id();
   if (&host != &cluster_.get_host(node)) return;
   // By then every node has heard the later run, and every voter has stored that.
   if (cluster_.get_fault_end() + kMinRunWithoutMarker > cluster_.get_time()) {
-    schedule_step(100ms, [=, this, &host] { restore_marker(host, marker, duration); });
+    schedule_step(100ms,
+                  [=, this, &host] { restore_marker(host, marker, member_marker, duration); });
     return;
   }
   if (!rig_.is_sink(node) && !reserve_disk_loss(node, false)) return;
   cluster_.report_fault("restore_marker", rig_.get_node_name(node));
   crash_group(node, duration);
-  host.get_disk().restore_outdated_marker(marker);
+  host.get_disk().restore_outdated_marker(marker, member_marker);
 }
 
 void FaultInjector::erase_disk(NodeId node, Duration duration) {

@@ -52,10 +52,8 @@ Rig draw_rig(Random& random) {
   return rig;
 }
 
-ShowPlan draw_plan(std::uint64_t seed, std::size_t sink_count) {
-  Random random(seed);
-  auto rig = draw_rig(random);
-  if (sink_count > 1) add_sink_pairs(rig, sink_count);
+ShowPlan draw_single_sink_plan(Random& random, std::uint64_t seed) {
+  const auto rig = draw_rig(random);
   return {.rig = rig,
           .cluster_seed = random.draw_word(),
           .duration = (kMinTickCount * rig.frame_rate.get_period()) - kRecoveryTimeout,
@@ -72,6 +70,16 @@ ShowPlan draw_plan(std::uint64_t seed, std::size_t sink_count) {
           .packet_cost = has_packet_cost(seed)
                              ? random.draw_log_uniform_duration(500ns, kMaxSeedPacketCost)
                              : Duration()};
+}
+
+ShowPlan draw_plan(std::uint64_t seed, std::size_t sink_count) {
+  Random random(seed);
+  auto plan = draw_single_sink_plan(random, seed);
+  if (sink_count == 1) return plan;
+  add_sink_pairs(plan.rig, sink_count);
+  plan.workload.has_moving_faders = random.draw_chance(50);
+  plan.faults.has_single_failures = random.draw_chance(30);
+  return plan;
 }
 
 void run_show(Simulation& simulation, const ShowPlan& plan) {

@@ -33,6 +33,7 @@ Workload::Workload(Cluster& cluster, const WorkloadOptions& options, Duration du
   schedule_tasks(options.burst_count, [this, size = options.burst_size] { send_burst(size); });
   if (options.transport_count > 0) prepare_show(options, duration);
   schedule_tasks(options.transport_count, [this] { send_show_commands(); });
+  if (options.has_moving_faders) schedule_tasks(duration / 100ms, [this] { move_fader(); });
 }
 
 void Workload::observe_reply(const Attempt& attempt) {

@@ -16,6 +16,9 @@ struct WorkloadOptions {
   /// proportion. If it is 0, no show is loaded.
   std::int64_t transport_count = 0;
   std::int64_t timecode_source_count = 0;
+  /// Faders move throughout, so that the members of sink pairs are always in doubt about some
+  /// frame.
+  bool has_moving_faders = false;
 };
 
 /// Consoles that send random requests to random voters.
