@@ -173,9 +173,7 @@ std::vector<NodeId> ClockFollower::list_preferred_sinks() const {
   const auto& rig = context_.rig;
   if (rig.is_player(context_.id)) return rig.list_sinks(rig.get_surface(context_.id));
   if (estimate_ && rig.is_sink(arbiter_) && arbiter_ != context_.id) return {arbiter_};
-  auto sinks = rig.list_sinks();
-  std::erase(sinks, context_.id);
-  return sinks;
+  return rig.list_other_sinks(context_.id);
 }
 
 void ClockFollower::probe_fallback_nodes() {

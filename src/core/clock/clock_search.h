@@ -17,6 +17,8 @@ class ClockSearch {
   /// `marked_time` is the start of the tick in the sink's marker, if it has one.
   ClockSearch(NodeContext& context, ClockBound stored_bound, std::optional<ShowTime> marked_time);
 
+  /// The sink's own clock counts as a running node, if a round ends its era.
+  void set_own_sample(const ClockSample& sample) { best_sample_.emplace(sample); }
   void probe_nodes();
   void receive_reply(const Origin& origin, const ClockReply& reply);
   /// The part of `receive_reply` that neither takes the time nor counts towards a quorum.

@@ -34,6 +34,8 @@ void ReferenceClock::answer_probe(const Origin& origin, const ClockProbe& probe)
     if (const auto time = search_->get_marked_time())
       reply.marked_bound = ClockBound{.presented_time = *time};
     context_.send_message(origin.node, reply);
+    if (origin.node == context_.sink_round.arbiter && !probe.is_periodic)
+      context_.send_message(origin.node, ClockProbe{context_.now, true});
     return;
   }
   // An answer would make the voter overwrite its evidence of a later run.
@@ -103,7 +105,10 @@ void ReferenceClock::poll() {
   const auto& rig = context_.rig;
   if (running_ && rig.has_sink_pairs() &&
       bound_.sink_generation < context_.sink_round.clock_generation) {
+    // The round may rest on stale reports. Its arbiter then continues the time.
+    const ClockSample sample{context_.now, to_show_time(context_.now), get_error()};
     stop_clock();
+    search_->set_own_sample(sample);
   } else if (!running_) {
     if (const auto start_time = find_start_time()) start_clock(*start_time);
   }
@@ -137,6 +142,7 @@ void ReferenceClock::start_clock(ShowTime start_time) {
   } else if (context_.rig.has_sink_pairs()) {
     bound_.sink_generation = context_.sink_round.clock_generation;
     permitted_era_.reset();
+    prompt_other_sinks();
   } else {
     bound_.sink_generation = get_host_generation(context_.incarnation);
     unchecked_voters_ = search_->get_unchecked_voters();
@@ -169,6 +175,10 @@ void ReferenceClock::stop_clock() {
   search_.emplace(context_, bound_, time);
 }
 
+void ReferenceClock::prompt_other_sinks() {
+  context_.multicast_message(context_.rig.list_other_sinks(context_.id), ClockProbe{context_.now});
+}
+
 void ReferenceClock::set_time(ShowTime time) {
   follower_.reset();
   offset_ = time.time_since_epoch() - context_.now.time_since_epoch();
@@ -184,7 +194,8 @@ void ReferenceClock::update_role() {
     }
     source_ = {round.position, context_.incarnation};
   } else if (!follower_) {
-    last_reading_ = {context_.now, to_show_time(context_.now)};
+    // The new source continues its estimate of this clock.
+    last_reading_ = {context_.now, to_show_time(context_.now), kTargetClockError};
     follower_.emplace(context_, bound_, ClockEstimator(last_reading_), source_);
   }
 }
@@ -217,10 +228,7 @@ bool ReferenceClock::skip_past(ShowTime reached_time) {
   bound_.era = *downtime_start_ + kLostStateMargin;
   set_time(bound_.era);
   renew_clock_bound(bound_, bound_.era, context_.wall_time);
-  // The other sinks then probe this one at once.
-  auto sinks = context_.rig.list_sinks();
-  std::erase(sinks, context_.id);
-  context_.multicast_message(sinks, ClockProbe{context_.now});
+  prompt_other_sinks();
   return true;
 }
 

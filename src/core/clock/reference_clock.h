@@ -75,6 +75,8 @@ class ReferenceClock {
   [[nodiscard]] ShowTime estimate_show_time(LocalTime time) const;
   void start_clock(ShowTime start_time);
   void stop_clock();
+  /// Makes them probe this sink at once, for the time of a new era.
+  void prompt_other_sinks();
   void set_time(ShowTime time);
   /// Becomes the source or a follower, as the adopted round says.
   void update_role();

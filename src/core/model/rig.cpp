@@ -20,6 +20,12 @@ std::vector<NodeId> Rig::list_sinks() const {
   return sinks;
 }
 
+std::vector<NodeId> Rig::list_other_sinks(NodeId node) const {
+  auto sinks = list_sinks();
+  std::erase(sinks, node);
+  return sinks;
+}
+
 std::vector<NodeId> Rig::list_pair_sinks(std::size_t pair) const {
   if (!has_sink_pairs()) return {get_first_sink()};
   return {get_sink(2 * pair), get_sink((2 * pair) + 1)};

@@ -121,6 +121,7 @@ struct Rig {
   [[nodiscard]] std::vector<NodeId> list_nodes() const;
   [[nodiscard]] std::vector<NodeId> list_nodes(Role role) const;
   [[nodiscard]] std::vector<NodeId> list_sinks() const;
+  [[nodiscard]] std::vector<NodeId> list_other_sinks(NodeId node) const;
   /// The sinks to which the players of `surface` send their records.
   [[nodiscard]] std::vector<NodeId> list_sinks(SurfaceId surface) const {
     return list_pair_sinks(surfaces.at(surface.value).pair);

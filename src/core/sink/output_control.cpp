@@ -43,9 +43,8 @@ void OutputControl::start_command(const ClientCommand& client_command) {
     return replies_.push_back({attempt, make_command_reply(refusal)});
   // A mute does not wait for the relay of earlier commands.
   if (verb == SinkVerb::kMute) {
-    auto sinks = context_.rig.list_sinks();
-    std::erase(sinks, context_.id);
-    context_.multicast_message(sinks, RegisterUpdate{command.writes});
+    context_.multicast_message(context_.rig.list_other_sinks(context_.id),
+                               RegisterUpdate{command.writes});
   }
   // Any command that follows the answer then has a higher version.
   relay_.add_command(attempt, command, refusal, arrival.latest + (2 * clock_.get_error()));
