@@ -180,10 +180,10 @@ TEST_P(PairClockTest, SinkIgnoresTheTimeOfAPlayerThatMissedAnEra) {
   const auto survivor = list_served_players(partner_).front();
   const auto others = exclude_nodes(nodes_, {survivor, partner_});
   cut_links({survivor}, others);
-  cut_links({survivor}, {partner_}, 4s);
-  cut_power(exclude_nodes(nodes_, {survivor}));
+  cut_links({survivor}, {partner_}, 3s);
+  kill_nodes(exclude_nodes(nodes_, {survivor}));
+  advance_time(1s);
   start_nodes(nodes_);
-  advance_time(2s);
   expect_muted(sinks_, true);
   cut_power({partner_});
   get_disk(partner_).replace_content({});
