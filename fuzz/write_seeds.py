@@ -68,6 +68,11 @@ SEEDS = {
     "request_json": [json.dumps({"request_id": "b", **fields}).encode() for fields in REQUESTS],
     "show_file": [SHOW_FILE],
     "timecode_text": [b"00:09:59;29", b"29.97 NDF"],
+    "push_record": [
+        struct.pack("<16s4QI48x", b"cuelock-push-1\n", 1, 2, 3, 4, 1)
+        + b'version = 2\nmedia_version = "0"\nchunk_table_hash = "0"\nframe_rate = "60"\n'
+        + b'[[assets]]\nname = "a"\nframe_count = 0\n'
+    ],
     "trace": [b"cuelock-trace 1\nFrameRecord Other\n" + bytes(48)],
     "websocket": [b"\x01\x81\0\0\0\0{\x89\x80\0\0\0\0\x80\xfe\0\x80\0\0\0\0" + b"}" * 128],
 }

@@ -12,6 +12,16 @@ std::string_view get_phase_name(MediaPhase phase) {
   return kNames.at(static_cast<std::size_t>(phase));
 }
 
+std::string_view remove_revision_suffix(std::string_view name) {
+  constexpr std::size_t kMaxDigitCount = 9;
+  const std::string_view prefix = name.substr(0, name.find_last_not_of("0123456789") + 1);
+  const std::size_t digit_count = name.size() - prefix.size();
+  if (digit_count == 0 || digit_count > kMaxDigitCount) return name;
+  if (!prefix.ends_with("_v") && !prefix.ends_with("_V")) return name;
+  const std::string_view stem = prefix.substr(0, prefix.size() - 2);
+  return stem.empty() || stem.ends_with('/') ? name : stem;
+}
+
 std::string format_media_version(MediaVersion version) {
   return fmt::format("{:016x}", version.value);
 }

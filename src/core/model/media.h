@@ -42,6 +42,8 @@ struct MediaStatus {
 
 /// "verifying", "repairing", "verified" or "missing".
 [[nodiscard]] std::string_view get_phase_name(MediaPhase phase);
+/// `name` without a final "_v" or "_V" and 1 to 9 digits, as in "song_v003".
+[[nodiscard]] std::string_view remove_revision_suffix(std::string_view name);
 /// 16 hexadecimal digits.
 [[nodiscard]] std::string format_media_version(MediaVersion version);
 [[nodiscard]] std::optional<MediaVersion> parse_media_version(std::string_view text);

@@ -24,15 +24,15 @@ std::uint64_t count_bytes(const Extent& extent, ChunkMask mask) {
   return total;
 }
 
-void require_space(const fs::path& path, std::uint64_t size) {
-  const std::uint64_t required = size - std::min(size, fs::file_size(path)) + kReservedBytes;
-  if (const auto available = fs::space(path).available; available < required) {
+}  // namespace
+
+void require_free_space(const fs::path& directory, std::uint64_t byte_count) {
+  const std::uint64_t required = byte_count + kReservedBytes;
+  if (const auto available = fs::space(directory).available; available < required) {
     throw std::runtime_error(fmt::format("{} needs {} free bytes, but its disk has {}",
-                                         path.string(), required, available));
+                                         directory.string(), required, available));
   }
 }
-
-}  // namespace
 
 void replace_with_link(const fs::path& existing_path, const fs::path& path) {
   if (std::error_code ignored; fs::equivalent(existing_path, path, ignored)) return;
@@ -58,7 +58,7 @@ void FileInstaller::install_file(AssetId asset, const fs::path& source_path) {
   // An interrupted `replace_with_link` leaves a link to a file that may be in use.
   if (fs::exists(partial_path) && fs::hard_link_count(partial_path) > 1) fs::remove(partial_path);
   const auto file = create_media_file(partial_path);
-  require_space(partial_path, size);
+  require_free_space(path.parent_path(), size - std::min(size, fs::file_size(partial_path)));
   for (const Extent& extent : target_.get_layout().list_extents(asset)) {
     before_extent_(extent);
     fill_extent(partial_path, extent, source_path);

@@ -42,6 +42,9 @@ class FileInstaller {
   ExtentBuffer buffer_;
 };
 
+/// Throws std::runtime_error unless `byte_count` more bytes leave room for the logs of a show.
+void require_free_space(const std::filesystem::path& directory, std::uint64_t byte_count);
+
 /// Atomically makes `path` a hard link to `existing_path`. Throws std::system_error.
 void replace_with_link(const std::filesystem::path& existing_path,
                        const std::filesystem::path& path);

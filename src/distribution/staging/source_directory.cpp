@@ -24,6 +24,27 @@ bool is_ignored(const fs::path& path) {
          kNames.contains(name);
 }
 
+std::string get_extension(const std::string& file) {
+  return boost::to_lower_copy(fs::path(file).extension().string());
+}
+
+/// ffprobe finds video in some of these: it renders text, and audio files have cover images.
+bool is_audio_or_document(const std::string& file) {
+  static const std::set<std::string> kExtensions{
+      ".aac", ".aif", ".aiff", ".flac", ".m4a", ".mp3", ".wav", ".wma",  ".doc", ".docx",
+      ".log", ".md",  ".nfo",  ".pdf",  ".rtf", ".txt", ".xls", ".xlsx", ".xml", ".zip"};
+  return kExtensions.contains(get_extension(file));
+}
+
+/// Such a file is meant to play, so a failure to measure it is an error.
+bool has_clip_extension(const std::string& file) {
+  static const std::set<std::string> kExtensions{
+      ".avi", ".bmp", ".dpx",  ".exr",  ".gif",  ".jpeg", ".jpg", ".m2ts", ".m4v",
+      ".mkv", ".mov", ".mp4",  ".mpeg", ".mpg",  ".mts",  ".mxf", ".ogv",  ".png",
+      ".tga", ".tif", ".tiff", ".ts",   ".webm", ".webp", ".wmv"};
+  return kExtensions.contains(get_extension(file));
+}
+
 /// Relative paths in byte order, which is the same on every host.
 Result<std::set<std::string>> list_files(const fs::path& directory, const fs::path& table_path) {
   std::set<std::string> files;
@@ -45,15 +66,13 @@ Result<std::set<std::string>> list_files(const fs::path& directory, const fs::pa
 }
 
 Result<MediaAsset> describe_file(const fs::path& directory, const std::string& file,
-                                 const TimingTable& table, FrameRate show_rate) {
-  const std::string key = normalize_unicode(file);
-  const std::string name = fs::path(key).replace_extension();
+                                 const Result<SourceTiming>& timing, FrameRate show_rate) {
+  const std::string name = fs::path(normalize_unicode(file)).replace_extension();
   if (const auto result = validate_asset_name(name); !result) {
     return make_error("the asset name {}", result.error().message);
   }
   const std::uint64_t size = fs::file_size(directory / file);
   if (size == 0) return make_error("the file is empty");
-  const auto timing = table.contains(key) ? table.at(key) : probe_timing(directory / file);
   if (!timing) {
     return make_error(
         "ffprobe cannot measure it ({}); replace the file, remove it or list it in {}",
@@ -74,8 +93,8 @@ Result<MediaAsset> describe_file(const fs::path& directory, const std::string& f
 
 }  // namespace
 
-Result<SourceFiles> scan_source_directory(const fs::path& directory, fs::path table_path,
-                                          FrameRate frame_rate) {
+Result<SourceDirectory> scan_source_directory(const fs::path& directory, fs::path table_path,
+                                              FrameRate frame_rate) {
   if (!fs::is_directory(directory)) return make_error("{} is not a directory", directory.string());
   if (table_path.empty() && fs::exists(directory / kDefaultTableName)) {
     table_path = directory / kDefaultTableName;
@@ -87,18 +106,33 @@ Result<SourceFiles> scan_source_directory(const fs::path& directory, fs::path ta
   const auto table = table_path.empty() ? TimingTable() : read_timing_table(table_path, keys);
   if (!table) return tl::unexpected(table.error());
 
-  SourceFiles sources;
+  SourceDirectory scan;
   for (const std::string& file : *files) {
     const fs::path path = directory / file;
-    const auto asset = describe_file(directory, file, *table, frame_rate);
+    const auto row = table->find(normalize_unicode(file));
+    if (row == table->end() && is_audio_or_document(file)) {
+      scan.skipped_files.push_back({file, "it is not a video or an image"});
+      continue;
+    }
+    const auto timing = row == table->end() ? probe_timing(path) : row->second;
+    if (!timing && !has_clip_extension(file)) {
+      scan.skipped_files.push_back({file, "ffprobe cannot measure it: " + timing.error().message});
+      continue;
+    }
+    const auto asset = describe_file(directory, file, timing, frame_rate);
     if (!asset) return make_error("{}: {}", path.string(), asset.error().message);
-    if (const auto [entry, inserted] = sources.emplace(asset->name, SourceFile{path, *asset});
+    if (const auto [entry, inserted] = scan.files.emplace(asset->name, SourceFile{path, *asset});
         !inserted) {
       return make_error("{} and {} both have the asset name \"{}\"; rename one",
                         entry->second.path.string(), path.string(), asset->name);
     }
   }
-  return sources;
+  if (scan.files.empty()) {
+    const auto& [file, reason] = scan.skipped_files.front();
+    return make_error("{} has no media files; {} is skipped, because {}", directory.string(), file,
+                      reason);
+  }
+  return scan;
 }
 
 }  // namespace cuelock

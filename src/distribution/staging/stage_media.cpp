@@ -1,7 +1,5 @@
 #include "staging/stage_media.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <set>
@@ -9,17 +7,14 @@
 #include "config/manifest_file.h"
 #include "config/media_versions.h"
 #include "media/host_budget.h"
-#include "staging/source_directory.h"
 #include "staging/version_history.h"
+#include "staging/version_installer.h"
 #include "system/system_call.h"
 
 namespace cuelock {
 namespace {
 
 namespace fs = std::filesystem;
-
-/// Faster than any disk: staging has no rate limit, but it pauses with the host's players.
-constexpr std::int64_t kStagingRate = 100'000 * kMegabyte;
 
 /// Its functions throw std::runtime_error.
 class Stager {
@@ -33,8 +28,8 @@ class Stager {
 
   StageResult stage_version(std::span<const NodeId> players,
                             std::optional<MediaVersion> active_version) {
-    const auto lock = open_file(config_.directory, O_RDONLY | O_DIRECTORY);
-    check_system_call(::flock(lock.get(), LOCK_EX | LOCK_NB), "another process is staging media");
+    const auto lock = try_lock_media(config_);
+    if (!lock.is_open()) throw std::runtime_error("another process is staging media");
     read_earlier_versions(active_version ? active_version : read_recorded_version(config_));
     assign_asset_ids();
     const MediaVersion version = write_manifest();
@@ -166,7 +161,8 @@ class Stager {
   }
 
   void begin_extent(std::string_view step, const ChunkLayout& layout, const Extent& extent) {
-    const RateLimiter limiter(schedule_, budget_.get_schedules().pause_end, kStagingRate);
+    const RateLimiter limiter(schedule_, budget_.get_schedules().pause_end,
+                              RateLimiter::kUnlimitedRate);
     std::ignore = limiter.acquire_bytes(extent.size, stop_);
     report_progress_(step, layout.get_progress(extent));
   }
@@ -193,9 +189,11 @@ Result<StageResult> stage_media(const ClusterConfig& config, std::span<const Nod
   try {
     return scan_source_directory(options.source_directory, options.table_path,
                                  config.rig.frame_rate)
-        .map([&](SourceFiles sources) {
-          return Stager(config, std::move(sources), report_progress)
-              .stage_version(players, options.active_version);
+        .map([&](SourceDirectory source) {
+          StageResult result = Stager(config, std::move(source.files), report_progress)
+                                   .stage_version(players, options.active_version);
+          result.skipped_files = std::move(source.skipped_files);
+          return result;
         });
   } catch (const std::runtime_error& error) {
     return make_error("cannot stage {}: {}", options.source_directory.string(), error.what());

@@ -2,6 +2,7 @@
 
 #include "config/cluster_config.h"
 #include "staging/file_installer.h"
+#include "staging/source_directory.h"
 
 namespace cuelock {
 
@@ -22,6 +23,7 @@ struct StageResult {
   /// The assets that the last staged or the active version has and this one lacks. If the active
   /// version is unknown, it may be any of this machine.
   std::vector<std::string> removed_assets;
+  std::vector<SkippedFile> skipped_files;
 };
 
 /// Installs a directory of media files as a version for `players`, which is not empty. Repeating an

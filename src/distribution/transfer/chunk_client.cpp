@@ -23,7 +23,7 @@ Result<> ChunkClient::repair_extent(const ChunkReader& reader, const Extent& ext
     } catch (const std::system_error& error) {
       cause = error.what();
     }
-    connection_.reset();
+    stream_.reset();
     peer_index_ = (peer_index_ + 1) % network_.peers.size();
   }
   return describe_failure(cause);
@@ -32,32 +32,27 @@ Result<> ChunkClient::repair_extent(const ChunkReader& reader, const Extent& ext
 void ChunkClient::connect_to_peer() {
   const LocalTime now = read_monotonic_clock();
   const Duration idle_time = now - std::exchange(last_request_time_, now);
-  if (connection_ && idle_time < kTransferIdleTimeout / 2) return;
-  const sockaddr_in peer = network_.resolver.get_address(network_.peers[peer_index_]);
-  if (!is_resolved(peer))
-    throw std::system_error(EHOSTUNREACH, std::generic_category(),
-                            "a peer's name has not resolved");
-  sockaddr_in source = network_.local_address;
-  source.sin_port = 0;
-  connection_.emplace(bind_tcp_socket(source), stop_);
-  connection_->set_timeout(std::min(timeout_, kHandshakeTimeout));
-  connection_->connect_to(peer);
-  connection_->authenticate_peer(network_.key, Connection::Side::kClient);
+  if (stream_ && idle_time < kTransferIdleTimeout / 2) return;
+  const HostAddresses peer = network_.resolver.get_addresses(network_.peers[peer_index_]);
+  const Duration timeout = std::min(timeout_, kHandshakeTimeout);
+  stream_.emplace(open_connection(network_.local_addresses, peer, timeout, stop_), network_.key,
+                  Connection::Side::kClient, timeout);
+  // The server proves its key.
+  std::ignore = stream_->receive_message(0);
 }
 
 void ChunkClient::fetch_chunks(const ChunkReader& reader, const Extent& extent,
                                ChunkMask& missing) {
-  connection_->set_timeout(timeout_);
-  connection_->send_value(
+  stream_->set_timeout(timeout_);
+  stream_->send_value(
       ChunkRequest{.version = reader.get_version().value,
                    .asset = static_cast<std::uint32_t>(extent.first.asset.value),
                    .first_chunk = extent.first.index,
                    .chunk_count = static_cast<std::uint8_t>(extent.count_chunks()),
                    .urgent = static_cast<std::uint8_t>(urgency_ == Urgency::kPlayback)});
-  const ChunkMask available(connection_->receive_value<ChunkReplyHeader>().value());
+  const ChunkMask available(stream_->receive_value<ChunkReplyHeader>().value());
   for (const Extent& run : extent.list_runs(available)) {
-    connection_->receive_bytes(buffer_.get_bytes(run));
-    const std::string_view bytes(buffer_.get_bytes(run).data(), run.size);
+    const std::string bytes = stream_->receive_message(run.size);
     if (reader.get_table().find_damage(run, bytes).any()) {
       throw std::system_error(EBADMSG, std::generic_category(),
                               "a received chunk does not match the manifest");

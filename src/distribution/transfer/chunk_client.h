@@ -1,8 +1,8 @@
 #pragma once
 
 #include "media/chunk_reader.h"
-#include "transfer/connection.h"
 #include "transfer/peer_network.h"
+#include "transfer/secure_stream.h"
 
 namespace cuelock {
 
@@ -34,9 +34,8 @@ class ChunkClient {
   const StopSignal& stop_;
   /// Stays at a peer for as long as it delivers.
   std::size_t peer_index_ = 0;
-  std::optional<Connection> connection_;
+  std::optional<SecureStream> stream_;
   LocalTime last_request_time_;
-  ExtentBuffer buffer_;
   std::atomic<std::int64_t> repaired_chunk_count_ = 0;
 };
 

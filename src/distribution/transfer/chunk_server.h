@@ -1,9 +1,12 @@
 #pragma once
 
+#include <list>
+
 #include "media/host_budget.h"
 #include "media/media_library.h"
 #include "transfer/connection_acceptor.h"
 #include "transfer/peer_network.h"
+#include "transfer/secure_stream.h"
 
 namespace cuelock {
 
@@ -18,13 +21,13 @@ class ChunkServer {
   [[nodiscard]] bool is_peer(in_addr source) const;
   void serve_connection(Connection connection, const StopSignal& stop,
                         std::atomic<bool>& is_authenticated);
-  void serve_request(Connection& connection, const ChunkRequest& request, ExtentBuffer& buffer,
+  void serve_request(SecureStream& stream, const ChunkRequest& request, ExtentBuffer& buffer,
                      const StopSignal& stop);
 
   const PeerNetwork& network_;
   const MediaLibrary& library_;
   const RateLimiter limiter_;
-  ConnectionAcceptor acceptor_;
+  std::list<ConnectionAcceptor> acceptors_;
 };
 
 }  // namespace cuelock

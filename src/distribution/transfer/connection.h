@@ -1,13 +1,15 @@
 #pragma once
 
-// The media transfer protocol, which docs/operating/media.md specifies.
+// TCP for media repair and maintenance; docs/internals/media-transfer.md has the repair protocol.
 
 #include <netinet/in.h>
 
 #include <boost/endian/arithmetic.hpp>
 
 #include "config/cluster_config.h"
+#include "system/address.h"
 #include "system/notifier.h"
+#include "transfer/receive_window.h"
 
 namespace cuelock {
 
@@ -26,7 +28,7 @@ struct ChunkRequest {
   std::uint8_t urgent = 0;
 };
 
-/// A reply is the ChunkMask of the chunks that the server has verified, followed by their bytes.
+/// A reply is the ChunkMask of the chunks that the server has verified, then a message per run.
 using ChunkReplyHeader = boost::endian::little_uint64_t;
 
 /// A nonblocking TCP socket that is bound to `address`. Throws std::system_error.
@@ -42,12 +44,11 @@ class Connection {
 
   /// Sets one deadline for all following operations.
   void set_timeout(Duration timeout);
-  void connect_to(const sockaddr_in& address);
-  /// Each side proves that it has `key` by answering the other's random challenge.
-  void authenticate_peer(const ClusterKey& key, Side side);
 
   void send_bytes(std::span<const char> bytes);
   void receive_bytes(std::span<char> bytes);
+  /// The same, but the sender cannot build a queue in the network.
+  void receive_bulk(std::span<char> bytes);
 
   template <typename Value>
   void send_value(const Value& value) {
@@ -67,6 +68,13 @@ class Connection {
   FileDescriptor socket_;
   const StopSignal& stop_;
   LocalTime deadline_;
+  ReceiveWindow window_;
 };
+
+/// Connects on whichever network answers first, from this host's address on that network in
+/// `sources`. If that is empty, the kernel chooses the address. Throws std::system_error.
+[[nodiscard]] Connection open_connection(const HostAddresses& sources,
+                                         const HostAddresses& destinations, Duration timeout,
+                                         const StopSignal& stop);
 
 }  // namespace cuelock

@@ -16,7 +16,7 @@ PeerNetwork make_peer_network(const ClusterConfig& config, NodeId player,
   for (const NodeConfig& spare : config.spares) players.push_back(spare.id);
   const NodeId endpoint = get_assigned_endpoint(config, config.hosts, player);
   std::erase(players, endpoint);
-  return {resolver, resolver.get_address(endpoint), players, config.cluster_key};
+  return {resolver, resolver.get_addresses(endpoint), players, config.cluster_key};
 }
 
 }  // namespace cuelock

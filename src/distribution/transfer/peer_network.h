@@ -9,7 +9,7 @@ namespace cuelock {
 /// The players with which one player exchanges media.
 struct PeerNetwork {
   const EndpointResolver& resolver;
-  sockaddr_in local_address{};
+  HostAddresses local_addresses;
   /// Endpoints, in order of preference.
   std::vector<NodeId> peers;
   ClusterKey key{};

@@ -118,7 +118,7 @@ void add_media_alarms(const ClusterStatus& status, const Rig& rig, std::vector<A
   };
   add_alarm("media_missing", MediaPhase::kMissing,
             "The active media version is not staged for {}, which cannot go on air. Run `cuelock "
-            "media stage` on each machine, or `cuelock media rollback`.");
+            "media push` if they do not fetch it, or `cuelock media rollback`.");
   add_alarm("media_damaged", MediaPhase::kRepairing,
             "Damaged media is being repaired on {}. If this persists, no other player has an "
             "intact copy: stage the version again.");

@@ -32,12 +32,12 @@ void NameIndex::add_media_version(MediaVersion version, const std::vector<Asset>
     Asset& merged = rig_.assets[id.value];
     // Staging reuses an index after every version that had it was deleted.
     if (merged.name != asset.name) {
-      if (find_asset(merged.name) == id) assets_.erase(merged.name);
+      if (find_id(assets_, merged.name) == id) assets_.erase(merged.name);
       merged = asset;
     }
     merged.frame_count = std::max(merged.frame_count, asset.frame_count);
     // A show file is resolved against the rig, so a name must have only its newest index there.
-    if (const auto stale = find_asset(asset.name); stale && stale != id)
+    if (const auto stale = find_id(assets_, asset.name); stale && stale != id)
       rig_.assets[stale->value].name.clear();
     assets_[asset.name] = id;
   }
@@ -97,7 +97,8 @@ bool NameIndex::is_show_group(std::string_view name) const {
 }
 
 std::optional<AssetId> NameIndex::find_asset(std::string_view name) const {
-  return find_id(assets_, name);
+  const auto asset = find_id(assets_, name);
+  return asset ? asset : find_id(assets_, remove_revision_suffix(name));
 }
 
 std::optional<NodeId> NameIndex::find_node(std::string_view name) const {

@@ -47,7 +47,7 @@ constexpr auto kReasons = std::to_array<ReasonDescription>({
      "This request_id belongs to a different request. Send this one with a new request_id."},
     {RefusalReason::kMediaMissing, "media_missing", 409,
      "The media version is not staged for {2}. Check that each player is running, run `cuelock "
-     "media stage` on its machine, then activate with a new request_id."},
+     "media push`, then activate with a new request_id."},
     {RefusalReason::kUnknownAsset, "unknown_asset", 409,
      "{3} needs an asset, or a position in it, that the active media version lacks. For Go to and "
      "Back, an earlier cue may play it. Run `cuelock media activate`, or correct the cue that "

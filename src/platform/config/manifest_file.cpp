@@ -55,7 +55,7 @@ std::string format_asset(const MediaAsset& asset) {
 
 }  // namespace
 
-Result<Manifest> read_manifest_file(const std::filesystem::path& directory) {
+Result<Manifest> parse_manifest(std::string_view text, std::string_view source_name) {
   Manifest manifest;
   const auto read_root = [&](const TableReader& root) {
     root.reject_unknown_keys(
@@ -66,23 +66,30 @@ Result<Manifest> read_manifest_file(const std::filesystem::path& directory) {
       root.reject_key("media_version", "does not match this file, which was edited or is corrupt");
     }
   };
-  // Removed assets must not count toward the size limit of read_toml_file.
-  const auto path = directory / kManifestFileName;
-  return read_file(path)
-      .and_then([&](const std::string& text) {
-        return read_toml_text(text, path.string(), kManifestFileVersion, read_root);
-      })
-      .map([&] { return std::move(manifest); });
+  return read_toml_text(text, source_name, kManifestFileVersion, read_root).map([&] {
+    return std::move(manifest);
+  });
 }
 
-void write_manifest_file(const std::filesystem::path& directory, const Manifest& manifest) {
+std::string format_manifest(const Manifest& manifest) {
   std::string text = fmt::format(
       "# Generated with the media. Do not edit.\n"
       "version = {}\nmedia_version = \"{}\"\nchunk_table_hash = \"{}\"\nframe_rate = \"{}\"\n",
       kManifestFileVersion, format_media_version(manifest.compute_version()),
       manifest.chunk_table_hash, format_frame_rate(manifest.frame_rate));
   for (const MediaAsset& asset : manifest.assets) text += format_asset(asset);
-  write_file(directory / kManifestFileName, text);
+  return text;
+}
+
+Result<Manifest> read_manifest_file(const std::filesystem::path& directory) {
+  // Removed assets must not count toward the size limit of read_toml_file.
+  const auto path = directory / kManifestFileName;
+  return read_file(path).and_then(
+      [&](const std::string& text) { return parse_manifest(text, path.string()); });
+}
+
+void write_manifest_file(const std::filesystem::path& directory, const Manifest& manifest) {
+  write_file(directory / kManifestFileName, format_manifest(manifest));
 }
 
 }  // namespace cuelock

@@ -50,6 +50,13 @@ std::vector<MediaVersion> list_media_versions(const ClusterConfig& config) {
   return versions;
 }
 
+bool is_version_published(const ClusterConfig& config, MediaVersion version) {
+  std::error_code ignored;
+  return is_initial_version(config, version) ||
+         fs::exists(get_version_directory(config, config.directory, version) / kStagedFileName,
+                    ignored);
+}
+
 void publish_media_version(const ClusterConfig& config, MediaVersion version) {
   if (is_initial_version(config, version)) return;
   const auto staged = read_staged_files(config);

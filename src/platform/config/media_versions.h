@@ -17,6 +17,8 @@ inline constexpr std::string_view kVersionsDirectoryName = "versions";
 
 /// The initial version, then those staged on this host, oldest first.
 [[nodiscard]] std::vector<MediaVersion> list_media_versions(const ClusterConfig& config);
+/// Whether that list has `version`. It reads no file.
+[[nodiscard]] bool is_version_published(const ClusterConfig& config, MediaVersion version);
 /// Makes `version` the newest in that list, atomically. Throws std::system_error.
 void publish_media_version(const ClusterConfig& config, MediaVersion version);
 

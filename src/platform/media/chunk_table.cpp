@@ -24,8 +24,8 @@ std::span<char> view_as_buffer(std::span<Digest> digests) {
   return {reinterpret_cast<char*>(digests.data()), digests.size_bytes()};
 }
 
-std::string_view view_as_string(std::span<Digest> digests) {
-  return {view_as_buffer(digests).data(), digests.size_bytes()};
+std::string_view view_as_string(std::span<const Digest> digests) {
+  return {reinterpret_cast<const char*>(digests.data()), digests.size_bytes()};
 }
 
 Digest hash_segment(const FileDescriptor& file, const ChunkLayout& layout, std::size_t segment,
@@ -110,37 +110,49 @@ bool ChunkTable::is_unlinked() const {
   return ::fstat(file_.get(), &status) == 0 && status.st_nlink == 0;
 }
 
+std::vector<Digest> hash_chunks(std::string_view bytes) {
+  std::vector<Digest> digests;
+  while (digests.size() * kChunkBytes < bytes.size()) {
+    digests.push_back(hash_chunk(bytes, digests.size()));
+  }
+  return digests;
+}
+
+ChunkTableWriter::ChunkTableWriter(const Manifest& manifest, const std::filesystem::path& path)
+    : layout_(manifest), file_(open_file(path, O_RDWR | O_CREAT | O_TRUNC)) {
+  write_at(file_, 0, kHeader);
+}
+
+void ChunkTableWriter::write_digests(ChunkId first, std::span<const Digest> digests) const {
+  write_at(file_, get_digest_offset(layout_.get_table_index(first)), view_as_string(digests));
+}
+
+std::string ChunkTableWriter::finish_table() const {
+  std::vector<Digest> digests;
+  while (digests.size() < count_segments(layout_)) {
+    digests.push_back(hash_segment(file_, layout_, digests.size(), read_at));
+  }
+  write_at(file_, get_digest_offset(layout_.count_chunks()), view_as_string(digests));
+  check_system_call(::fdatasync(file_.get()), "fdatasync");
+  return format_digest(compute_digest(view_as_string(digests)));
+}
+
 std::string write_chunk_table(const Manifest& manifest, const std::filesystem::path& path,
                               std::size_t thread_count, const ExtentSource& read_extent) {
   const ChunkLayout layout(manifest);
-  const auto file = open_file(path, O_RDWR | O_CREAT | O_TRUNC);
-  write_at(file, 0, kHeader);
-
+  const ChunkTableWriter writer(manifest, path);
   std::atomic<std::size_t> next_index = 0;
   const auto hash_extents = [&] {
     ExtentBuffer buffer;
     for (std::size_t index = next_index++; index < layout.count_extents(); index = next_index++) {
       const Extent extent = layout.get_extent(index);
-      const std::string_view bytes = read_extent(extent, buffer);
-      std::vector<Digest> digests;
-      while (digests.size() < extent.count_chunks()) {
-        digests.push_back(hash_chunk(bytes, digests.size()));
-      }
-      write_at(file, get_digest_offset(layout.get_table_index(extent.first)),
-               view_as_string(digests));
+      writer.write_digests(extent.first, hash_chunks(read_extent(extent, buffer)));
     }
   };
   std::vector<std::future<void>> workers(thread_count);
   for (auto& worker : workers) worker = std::async(std::launch::async, hash_extents);
   for (auto& worker : workers) worker.get();
-
-  std::vector<Digest> digests;
-  while (digests.size() < count_segments(layout)) {
-    digests.push_back(hash_segment(file, layout, digests.size(), read_at));
-  }
-  write_at(file, get_digest_offset(layout.count_chunks()), view_as_string(digests));
-  check_system_call(::fdatasync(file.get()), "fdatasync");
-  return format_digest(compute_digest(view_as_string(digests)));
+  return writer.finish_table();
 }
 
 }  // namespace cuelock

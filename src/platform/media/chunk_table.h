@@ -49,6 +49,23 @@ class ChunkTable {
   mutable std::vector<std::atomic<bool>> verified_segments_;
 };
 
+/// The digest of each chunk of `bytes`.
+[[nodiscard]] std::vector<Digest> hash_chunks(std::string_view bytes);
+
+/// Writes the table of a manifest in any order. Thread-safe. Throws std::system_error.
+class ChunkTableWriter {
+ public:
+  ChunkTableWriter(const Manifest& manifest, const std::filesystem::path& path);
+
+  void write_digests(ChunkId first, std::span<const Digest> digests) const;
+  /// Adds the segment digests, syncs the file and returns its `chunk_table_hash`.
+  [[nodiscard]] std::string finish_table() const;
+
+ private:
+  ChunkLayout layout_;
+  FileDescriptor file_;
+};
+
 /// Returns the content of an extent, for which it may use the buffer.
 using ExtentSource = std::function<std::string_view(const Extent&, ExtentBuffer&)>;
 

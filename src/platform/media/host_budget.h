@@ -50,6 +50,8 @@ class RateLimiter {
   static constexpr Duration kMaxDelay = 30s;
   /// An operation yields to this many pauses, so that it also completes on a disk that stays slow.
   static constexpr std::size_t kMaxPauseCount = 10;
+  /// Faster than any disk. Unlike a rate of 0, it yields to pauses.
+  static constexpr std::int64_t kUnlimitedRate = 100'000'000'000;
 
   /// With `bytes_per_second` 0 it never waits, not even during a pause.
   RateLimiter(Schedule& schedule, const Schedule& pause_end, std::int64_t bytes_per_second)

@@ -1,6 +1,6 @@
 #pragma once
 
-// One version of the show's media; docs/operating/media.md has the file formats.
+// One version of the show's media; docs/internals/media-transfer.md has the file formats.
 
 #include <array>
 #include <cstdint>

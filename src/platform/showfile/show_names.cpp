@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <set>
 
+#include "model/media.h"
 #include "parsing/unicode.h"
 
 namespace cuelock {
@@ -122,6 +123,8 @@ Result<AssetId> ShowNames::find_asset(const std::string& name) const {
   if (const auto asset = assets_.find_value(stem)) return *asset;
   std::ranges::replace(stem, '\\', '/');
   if (const auto asset = assets_.find_value(stem)) return *asset;
+  if (const auto asset = assets_.find_value(std::string(remove_revision_suffix(stem))))
+    return *asset;
 
   const std::string suffix = "/" + fold_case(stem.substr(stem.rfind('/') + 1));
   const auto similar = std::ranges::find_if(rig_.assets, [&](const Asset& asset) {
@@ -129,7 +132,7 @@ Result<AssetId> ShowNames::find_asset(const std::string& name) const {
   });
   return make_error("{:?} is not an asset of any staged media version; {}", name,
                     similar == rig_.assets.end()
-                        ? "see `cuelock media list` and `cuelock media stage`"
+                        ? "see `cuelock media list` and `cuelock media push`"
                         : fmt::format("did you mean {:?}?", similar->name));
 }
 

@@ -3,8 +3,8 @@
 // The reply to MaintenanceVerb::kCollect. Each file is its path within the data directory, its
 // content in chunks, and an empty message. An empty path ends the reply. The client names no path.
 
-#include "maintenance/secure_stream.h"
 #include "media/host_budget.h"
+#include "transfer/secure_stream.h"
 
 namespace cuelock {
 

@@ -11,7 +11,6 @@
 #include "system/address.h"
 #include "system/clock.h"
 #include "system/stop_wait.h"
-#include "system/tcp_connect.h"
 
 namespace cuelock {
 namespace {
@@ -85,13 +84,8 @@ Result<Reply> MaintenanceClient::send_request(const MaintenanceRequest& request,
   if (!addresses) return tl::unexpected(addresses.error());
   try {
     const StopSignal stop;
-    const auto make_socket = [](std::size_t) { return bind_tcp_socket({.sin_family = AF_INET}); };
-    Connection connection(connect_to_host(*addresses, make_socket, connect_timeout_, stop).socket,
-                          stop);
-    SecureStream stream(std::move(connection), config_.maintenance_key, Connection::Side::kClient,
-                        connect_timeout_);
-    std::ignore = stream.receive_message(0);
-    stream.send_message(encode_maintenance_message(request));
+    SecureStream stream =
+        open_maintenance_stream(config_, request, {}, *addresses, connect_timeout_, stop);
     if constexpr (!std::is_same_v<Reply, EndpointState>)
       stream.set_timeout(kMaintenanceReplyTimeout);
     return receive(stream);
@@ -193,6 +187,24 @@ Result<std::uint64_t> MaintenanceClient::collect_frame_logs(
   return send_request<std::uint64_t>(
       {MaintenanceVerb::kCollectFrames, endpoint_.name, assignment},
       [&](SecureStream& stream) { return receive_logs(stream, data_directory); });
+}
+
+SecureStream MaintenanceClient::open_media_stream(const StopSignal& stop) const {
+  const auto addresses = unwrap_result(resolve_rig_host(
+      config_, endpoint_, endpoint_.cluster_port + kDeferredPortOffset, connect_timeout_));
+  return open_maintenance_stream(config_, {MaintenanceVerb::kPushMedia, endpoint_.name}, {},
+                                 addresses, connect_timeout_, stop);
+}
+
+SecureStream open_maintenance_stream(const ClusterConfig& config, const MaintenanceRequest& request,
+                                     const HostAddresses& sources,
+                                     const HostAddresses& destinations, Duration timeout,
+                                     const StopSignal& stop) {
+  SecureStream stream(open_connection(sources, destinations, timeout, stop), config.maintenance_key,
+                      Connection::Side::kClient, timeout);
+  std::ignore = stream.receive_message(0);
+  stream.send_message(encode_maintenance_message(request));
+  return stream;
 }
 
 HostTable fetch_host_table(const ClusterConfig& config, std::span<const NodeId> endpoints,

@@ -6,8 +6,12 @@
 #include "base/time.h"
 #include "config/cluster_config.h"
 #include "maintenance/messages.h"
+#include "system/address.h"
 
 namespace cuelock {
+
+class SecureStream;
+class StopSignal;
 
 inline constexpr Duration kMaintenanceConnectTimeout = 2s;
 
@@ -48,6 +52,8 @@ class MaintenanceClient {
   /// The same for the frame logs that the endpoint wrote as a sink of that generation.
   [[nodiscard]] Result<std::uint64_t> collect_frame_logs(
       const HostAssignment& assignment, const std::filesystem::path& data_directory) const;
+  /// For the protocol of `media push`. Throws std::runtime_error.
+  [[nodiscard]] SecureStream open_media_stream(const StopSignal& stop) const;
 
  private:
   template <typename Reply, typename Receiver>
@@ -59,6 +65,13 @@ class MaintenanceClient {
   NodeConfig endpoint_;
   Duration connect_timeout_;
 };
+
+/// Calls `open_connection`, checks the server's key and sends `request`. Throws std::system_error.
+[[nodiscard]] SecureStream open_maintenance_stream(const ClusterConfig& config,
+                                                   const MaintenanceRequest& request,
+                                                   const HostAddresses& sources,
+                                                   const HostAddresses& destinations,
+                                                   Duration timeout, const StopSignal& stop);
 
 /// Asks `endpoints` in parallel, and merges `config.hosts` with the tables of those that answer.
 /// It stores the result in the cluster directory if that is writable.

@@ -3,6 +3,7 @@
 #include "maintenance/host_inspection.h"
 #include "maintenance/link_measurement.h"
 #include "maintenance/log_transfer.h"
+#include "maintenance/maintenance_client.h"
 #include "system/clock.h"
 
 namespace cuelock {
@@ -16,6 +17,15 @@ void send_clock_readings(SecureStream& stream) {
   }
 }
 
+SecureStream open_peer_stream(const LocalEndpoint& endpoint, NodeId peer, const StopSignal& stop) {
+  const ClusterConfig& config = endpoint.config;
+  return open_maintenance_stream(config,
+                                 {MaintenanceVerb::kPushMedia, get_endpoint(config, peer).name},
+                                 endpoint.get_source_addresses(),
+                                 get_deferred_addresses(endpoint.resolver.get_addresses(peer)),
+                                 kMaintenanceConnectTimeout, stop);
+}
+
 }  // namespace
 
 MaintenanceServer::MaintenanceServer(const LocalEndpoint& endpoint, Incarnation incarnation,
@@ -23,7 +33,9 @@ MaintenanceServer::MaintenanceServer(const LocalEndpoint& endpoint, Incarnation 
     : endpoint_(endpoint),
       incarnation_(incarnation),
       on_input_(std::move(on_input)),
-      announcer_(endpoint) {
+      announcer_(endpoint),
+      media_replica_(endpoint.config, endpoint.settings.id,
+                     std::bind_front(open_peer_stream, std::cref(endpoint))) {
   for (const sockaddr_in& address : get_deferred_addresses(endpoint.addresses)) {
     if (!is_resolved(address)) continue;
     acceptors_.emplace_back(
@@ -63,6 +75,8 @@ void MaintenanceServer::serve_connection(Connection connection, const StopSignal
     send_clock_readings(stream);
   } else if (request->verb == MaintenanceVerb::kTrace) {
     trace_exchange_.serve_client(stream, on_input_);
+  } else if (request->verb == MaintenanceVerb::kPushMedia) {
+    media_replica_.serve_client(stream, stop);
   } else if (request->verb == MaintenanceVerb::kMeasureLoad) {
     stream.send_message(
         encode_maintenance_message(measure_loaded_links(endpoint_, announcer_.get_hosts())));

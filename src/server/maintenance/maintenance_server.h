@@ -6,14 +6,16 @@
 
 #include "maintenance/host_announcer.h"
 #include "maintenance/messages.h"
-#include "maintenance/secure_stream.h"
 #include "maintenance/trace_exchange.h"
 #include "transfer/connection_acceptor.h"
+#include "transfer/media_replica.h"
+#include "transfer/secure_stream.h"
 
 namespace cuelock {
 
-/// Answers `preflight`, `replace`, `restart` and `collect` on low-priority threads. Its public
-/// methods are for the protocol thread, and take a lock only for a replacement or a trace.
+/// Answers `preflight`, `replace`, `restart`, `collect` and `media push` on low-priority threads.
+/// Its public methods are for the protocol thread, and take a lock only for a replacement or a
+/// trace.
 class MaintenanceServer {
  public:
   /// `on_input` must cause the protocol thread to call `take_proposal` and `is_restart_requested`.
@@ -53,6 +55,7 @@ class MaintenanceServer {
   std::mutex proposal_mutex_;
   HostAssignment proposal_;
   TraceExchange trace_exchange_;
+  MediaReplica media_replica_;
   std::list<ConnectionAcceptor> acceptors_;
 };
 

@@ -36,6 +36,7 @@ enum class MaintenanceVerb : std::uint8_t {
   /// The reply is a boolean: whether no other client is tracing. The node then traces while the
   /// client sends empty messages. It answers any other with the trace in parts, and an empty one.
   kTrace,
+  kPushMedia,  ///< See transfer/push_protocol.h.
 };
 
 inline constexpr int kClockReadingCount = 32;

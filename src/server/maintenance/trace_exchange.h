@@ -5,7 +5,7 @@
 #include <future>
 #include <mutex>
 
-#include "maintenance/secure_stream.h"
+#include "transfer/secure_stream.h"
 
 namespace cuelock {
 

@@ -5,7 +5,8 @@
 #include "api/media_json.h"
 #include "api/request_json.h"
 #include "api/staged_media.h"
-#include "cli/submission.h"
+#include "cli/media_arguments.h"
+#include "cli/push_command.h"
 #include "client/cluster_client.h"
 #include "client/cue_file.h"
 #include "client/text_format.h"
@@ -22,22 +23,15 @@ constexpr Duration kStagingReportTimeout = 3s;
 struct ActivationArguments {
   SubmissionArguments submission;
   std::optional<std::string> version_prefix;
+  std::vector<std::string> assets;
 };
-
-Result<ExitStatus> submit_media_switch(SubmissionArguments arguments, MediaVersion version) {
-  arguments.fields["media_version"] = format_media_version(version);
-  // web/decision_log.js recognizes this prefix.
-  arguments.fields.emplace("request_id", "media-" + generate_request_id());
-  if (!arguments.json) fmt::print("Activating version {}.\n", format_media_version(version));
-  return submit_fields(arguments);
-}
 
 Result<ExitStatus> run_activate(const ActivationArguments& arguments) {
   const auto config = load_client_config(arguments.submission.directory);
   if (!config) return tl::unexpected(config.error());
   const auto versions = list_media_versions(*config);
   if (!arguments.version_prefix && versions.size() == 1) {
-    return make_error("no version is staged on this machine; run `cuelock media stage DIR`");
+    return make_error("no version is staged on this machine; run `cuelock media push DIR`");
   }
   const auto version = arguments.version_prefix
                            ? resolve_version_prefix(*arguments.version_prefix, versions)
@@ -50,15 +44,8 @@ Result<ExitStatus> run_activate(const ActivationArguments& arguments) {
                       format_frame_rate(config->rig.frame_rate));
   }
 
-  const auto has_version = [&](const PlayerMedia& media) {
-    return std::ranges::count(media.status.staged_versions, *version) != 0;
-  };
   // After a timeout the request is still sent, so that the refusal names the players.
-  std::ignore = ClusterClient(*config).wait_until(
-      [&](const ClusterStatus& status) {
-        return !status.players.empty() && std::ranges::all_of(status.players, has_version);
-      },
-      kStagingReportTimeout);
+  wait_for_staging_reports(*config, *version);
   return submit_media_switch(arguments.submission, *version);
 }
 
@@ -103,21 +90,30 @@ Result<ExitStatus> run_media_status(const SubmissionArguments& arguments) {
 
 }  // namespace
 
+Result<ExitStatus> submit_media_switch(SubmissionArguments arguments, MediaVersion version) {
+  arguments.fields["media_version"] = format_media_version(version);
+  // web/decision_log.js recognizes this prefix.
+  arguments.fields.emplace("request_id", "media-" + generate_request_id());
+  if (!arguments.json) fmt::print("Activating version {}.\n", format_media_version(version));
+  return submit_fields(arguments);
+}
+
+void wait_for_staging_reports(const ClusterConfig& config, MediaVersion version) {
+  const auto has_version = [&](const PlayerMedia& media) {
+    return std::ranges::count(media.status.staged_versions, version) != 0;
+  };
+  std::ignore = ClusterClient(config).wait_until(
+      [&](const ClusterStatus& status) {
+        return !status.players.empty() && std::ranges::all_of(status.players, has_version);
+      },
+      kStagingReportTimeout);
+}
+
 std::optional<MediaVersion> fetch_active_version(const std::filesystem::path& directory) {
   const auto config = load_client_config(directory);
   if (!config || config->operator_token.empty()) return std::nullopt;
   const auto status = ClusterClient(*config).fetch_status();
   return status ? std::optional(status->media_version) : std::nullopt;
-}
-
-void add_version_argument(CLI::App& command, std::optional<std::string>& prefix,
-                          std::string_view default_description) {
-  // add_option would treat an empty argument, such as an unset shell variable, as missing.
-  command
-      .add_option_function<std::string>(
-          "VERSION", [&prefix](const std::string& text) { prefix = text; },
-          fmt::format("A version or a unique prefix (default: {})", default_description))
-      ->type_name("");
 }
 
 void add_activation_commands(CLI::App& media) {
@@ -128,15 +124,19 @@ void add_activation_commands(CLI::App& media) {
   add_version_argument(activate, arguments->version_prefix, "the newest staged on this machine");
   add_submission_options(activate, arguments->submission);
 
-  CLI::App& rollback = add_command(media, "rollback", "Activate the previously active version",
-                                   [arguments] { return run_rollback(arguments->submission); });
+  CLI::App& rollback =
+      add_command(media, "rollback", "Activate the previously active version", [arguments] {
+        return arguments->assets.empty()
+                   ? run_rollback(arguments->submission)
+                   : run_asset_rollback(arguments->submission, arguments->assets);
+      });
+  rollback
+      .add_option("--asset", arguments->assets,
+                  "Return only this asset to its previous file; repeatable")
+      ->type_name("ASSET");
   add_submission_options(rollback, arguments->submission);
-
-  for (CLI::App* command : {&activate, &rollback}) {
-    command->add_flag_callback(
-        "--force", [arguments] { arguments->submission.fields["force"] = true; },
-        "Empty the layers that play an asset which the version lacks");
-  }
+  for (CLI::App* command : {&activate, &rollback})
+    add_force_flag(*command, arguments->submission.fields);
 
   CLI::App& status =
       add_command(media, "status", "Show each player's versions and verification progress",

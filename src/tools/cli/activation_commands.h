@@ -2,14 +2,15 @@
 
 #include <optional>
 
-#include "cli/command.h"
+#include "cli/submission.h"
 #include "model/media.h"
 
 namespace cuelock {
 
-/// The optional positional argument VERSION.
-void add_version_argument(CLI::App& command, std::optional<std::string>& prefix,
-                          std::string_view default_description);
+/// Waits up to 3 s until the running players report that they have `version`.
+void wait_for_staging_reports(const ClusterConfig& config, MediaVersion version);
+[[nodiscard]] Result<ExitStatus> submit_media_switch(SubmissionArguments arguments,
+                                                     MediaVersion version);
 
 /// Adds activate, rollback and status to the `media` command.
 void add_activation_commands(CLI::App& media);

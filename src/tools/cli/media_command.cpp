@@ -4,10 +4,12 @@
 
 #include "cli/activation_commands.h"
 #include "cli/commands.h"
+#include "cli/media_arguments.h"
+#include "cli/progress_bar.h"
+#include "cli/push_command.h"
 #include "client/cluster_client.h"
 #include "client/version_prefix.h"
 #include "config/client_config.h"
-#include "config/endpoints.h"
 #include "config/media_versions.h"
 #include "staging/check_media.h"
 #include "system/background_priority.h"
@@ -22,51 +24,6 @@ struct MediaArguments {
   bool json = false;
 };
 
-struct LocalPlayers {
-  ClusterConfig config;
-  std::vector<NodeId> players;
-};
-
-/// Draws on standard error if that is a terminal, and erases itself at the end.
-class ProgressBar {
- public:
-  ~ProgressBar() {
-    if (!line_.empty()) std::cerr << kEraseLine;
-  }
-
-  MediaProgressHandler make_handler() {
-    return [this](std::string_view step, double fraction) {
-      if (!is_terminal_) return;
-      const std::string bar(static_cast<std::size_t>(fraction * kWidth), '#');
-      const auto line = fmt::format("{:10} [{:{}}] {:3.0f}%", step, bar, kWidth, 100 * fraction);
-      if (std::exchange(line_, line) != line) std::cerr << kEraseLine << line;
-    };
-  }
-
- private:
-  static constexpr int kWidth = 40;
-  static constexpr std::string_view kEraseLine = "\r\x1b[K";
-
-  bool is_terminal_ = ::isatty(STDERR_FILENO) != 0;
-  std::string line_;
-};
-
-Result<LocalPlayers> load_local_players(const std::filesystem::path& directory) {
-  auto config = load_client_config(directory);
-  if (!config) return tl::unexpected(config.error());
-  // The media belongs to a host, whichever node runs there now.
-  apply_host_table(*config, {});
-  if (config->profile == DirectoryProfile::kOperator) {
-    // There, all players share the one copy of the media that `verify` reads.
-    return LocalPlayers{*config, {config->rig.get_player(SurfaceId(), 0)}};
-  }
-  auto nodes = config->list_local_nodes();
-  if (!nodes) return tl::unexpected(nodes.error());
-  std::erase_if(*nodes, [&](NodeId node) { return config->rig.get_role(node) != Role::kPlayer; });
-  if (nodes->empty()) return make_error("no player of {} runs on this machine", directory.string());
-  return LocalPlayers{*std::move(config), *std::move(nodes)};
-}
-
 Result<ExitStatus> run_media_stage(const MediaArguments& arguments) {
   const auto local = load_local_players(arguments.cluster_directory);
   if (!local) return tl::unexpected(local.error());
@@ -76,7 +33,7 @@ Result<ExitStatus> run_media_stage(const MediaArguments& arguments) {
   const auto result =
       stage_media(local->config, local->players, options, ProgressBar().make_handler());
   if (!result) return tl::unexpected(result.error());
-  const auto& [manifest, totals, removed_assets] = *result;
+  const auto& [manifest, totals, removed_assets, skipped_files] = *result;
   const std::string version = format_media_version(manifest.compute_version());
   const auto asset_count = std::ranges::count_if(manifest.assets, &MediaAsset::size);
   if (arguments.json) {
@@ -87,10 +44,12 @@ Result<ExitStatus> run_media_stage(const MediaArguments& arguments) {
                                      {"copied_bytes", totals.copied_bytes},
                                      {"reused_bytes", totals.reused_bytes},
                                      {"present_bytes", totals.present_bytes},
-                                     {"removed_assets", boost::json::value_from(removed_assets)}};
+                                     {"removed_assets", boost::json::value_from(removed_assets)},
+                                     {"skipped_files", encode_skipped_files(skipped_files)}};
     print_json(object);
     return ExitStatus::kSuccess;
   }
+  print_skipped_files(skipped_files);
   fmt::print("Staged version {} (assets: {}, local players: {}).\n", version, asset_count,
              local->players.size());
   fmt::print("Bytes: {} copied, {} reused from the previous version, {} already present.\n",
@@ -155,24 +114,22 @@ void add_media_command(CLI::App& program) {
   auto arguments = std::make_shared<MediaArguments>();
   CLI::App& media =
       *program.add_subcommand("media", "Manage media versions")->require_subcommand(1);
+  add_push_command(media);
 
   CLI::App& stage =
-      add_command(media, "stage", "Install a directory as a version for this machine's players",
+      add_command(media, "stage", "Install a whole version on this machine, without a cluster",
                   [arguments] { return run_media_stage(*arguments); });
   stage
       .add_option("DIR", arguments->stage_options.source_directory,
                   "All media files of the version")
       ->type_name("")
       ->required();
-  stage
-      .add_option("--table", arguments->stage_options.table_path,
-                  "CSV with the columns file, frame_count and frame_rate; default: DIR/assets.csv")
-      ->type_name("FILE");
+  add_table_option(stage, arguments->stage_options.table_path);
   add_cluster_option(stage, arguments->cluster_directory);
   add_json_flag(stage, arguments->json);
   stage.footer(
-      "ffprobe measures the files that the table does not list. Run the command on each machine\n"
-      "with players. Run it again to resume after an interruption.");
+      "ffprobe measures the files that the table does not list. Run the command again to resume\n"
+      "after an interruption. On a running cluster, `media push` reaches every host.");
 
   CLI::App& verify =
       add_command(media, "verify", "Read and hash the media files of this machine's players",

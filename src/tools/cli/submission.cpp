@@ -146,7 +146,9 @@ Result<ExitStatus> submit_requests(const SubmissionArguments& arguments,
     if (!reply) {
       print_error(fmt::format("{} did not run: {}", request_id, reply.error().message));
     } else if (arguments.json) {
-      print_json(encode_reply(request_id, *reply, config->rig));
+      auto output = encode_reply(request_id, *reply, config->rig);
+      output.insert(arguments.extra_output.begin(), arguments.extra_output.end());
+      print_json(output);
     } else {
       fmt::print("{}: {}\n", request_id, format_reply(*reply, config->rig));
     }

@@ -17,6 +17,8 @@ struct SubmissionArguments {
   bool json = false;
   /// Request fields given on the command line.
   boost::json::object fields;
+  /// With `json`, these are added to the printed reply.
+  boost::json::object extra_output;
 };
 
 /// Adds an option whose value is stored as `fields[key]`.

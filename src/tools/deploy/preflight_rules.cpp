@@ -225,9 +225,7 @@ struct HostRules {
     const auto version = format_media_version(observation.status->media_version);
     if (std::ranges::count(inspection.media_versions, version) == 0) {
       add_finding(kMedia, fmt::format("lacks files of the active media version {}", version),
-                  endpoint.media_directory.empty()
-                      ? "Copy the directory `versions` to its cluster directory."
-                      : "Run `cuelock media stage` on its host.");
+                  "Run `cuelock media push`.");
     } else if (!inspection.media_error.empty()) {
       add_finding(
           kMedia, "cannot repair media in " + inspection.media_error,

@@ -116,20 +116,11 @@ def install_rig(machines):
 
 
 def load_own_show(machines):
-    player_block, stage_block, voter_block, load_block = list_blocks("Load your media and show")
+    (load_block,) = list_blocks("Load your media and show")
     operator = machines["operator"]
-    operator.run_script(CREATE_CLIPS_SCRIPT + stage_block)
-    for name, machine in machines.items():
-        if name.startswith("control"):
-            shutil.copytree(
-                operator.home_directory / "hosts/operator/versions",
-                machine.home_directory / "versions",
-            )
-            machine.run_script(voter_block)
-        elif name.startswith(("media", "spare")):
-            machine.run_script(CREATE_CLIPS_SCRIPT + player_block)
     (operator.home_directory / "tour.toml").write_text(OWN_SHOW)
-    operator.run_script(load_block + "cuelock go", CUELOCK_CLUSTER="hosts/operator")
+    output = operator.run_script(CREATE_CLIPS_SCRIPT + load_block + "cuelock go")
+    assert f"{len(machines) - 1} of {len(machines) - 1} hosts have it" in output, output
 
 
 def wait_until_idle(machine, node):

@@ -7,9 +7,9 @@
 #include "deploy/rolling_restart.h"
 #include "maintenance/host_inspection.h"
 #include "maintenance/maintenance_client.h"
-#include "maintenance/secure_stream.h"
 #include "system/temporary_directory.h"
 #include "transfer/connection_acceptor.h"
+#include "transfer/secure_stream.h"
 
 namespace cuelock {
 namespace {

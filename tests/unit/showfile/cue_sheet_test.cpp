@@ -244,7 +244,7 @@ TEST(CueSheetTest, SuggestsTheCauseOfAnUnknownName) {
   for (const auto& [text, expected] :
        {std::pair{"Cue,Surfaces,Clip\n1,all,Act 1\\Intro.mov", "accepted"},
         {"Cue,Surfaces,Clip\n1,all,intro.mov", "did you mean \"Act 1/Intro\""},
-        {"Cue,Surfaces,Clip\n1,all,Outro", "cuelock media stage"},
+        {"Cue,Surfaces,Clip\n1,all,Outro", "cuelock media push"},
         {"Cue,Surfaces,Video\n1,all,asset-0", "ignored the columns \"Video\""},
         {"Cue,Surfaces,Clip\n1,stage,asset-0", "--base"}}) {
     EXPECT_THAT(get_error(import_cue_sheet(text, rig, {})), HasSubstr(expected));

@@ -1,4 +1,4 @@
-#include "maintenance/secure_stream.h"
+#include "transfer/secure_stream.h"
 
 #include <sodium.h>
 
@@ -70,6 +70,16 @@ std::string SecureStream::receive_message(std::size_t max_bytes) {
   }
   message.resize(size);
   return message;
+}
+
+void SecureStream::send_unsealed(std::span<const char> bytes) {
+  connection_.set_timeout(timeout_);
+  connection_.send_bytes(bytes);
+}
+
+void SecureStream::receive_unsealed(std::span<char> bytes) {
+  connection_.set_timeout(timeout_);
+  connection_.receive_bulk(bytes);
 }
 
 }  // namespace cuelock

@@ -20,6 +20,23 @@ class SecureStream {
   /// Refuses a message of more than `max_bytes` before it allocates memory for it.
   [[nodiscard]] std::string receive_message(std::size_t max_bytes);
 
+  template <typename Value>
+  void send_value(const Value& value) {
+    static_assert(std::has_unique_object_representations_v<Value>);
+    send_message({reinterpret_cast<const char*>(&value), sizeof(value)});
+  }
+  /// A short message is padded with zeros.
+  template <typename Value>
+  [[nodiscard]] Value receive_value() {
+    Value value{};
+    receive_message(sizeof(value)).copy(reinterpret_cast<char*>(&value), sizeof(value));
+    return value;
+  }
+
+  /// For bytes that the receiver verifies by a digest from a sealed message.
+  void send_unsealed(std::span<const char> bytes);
+  void receive_unsealed(std::span<char> bytes);
+
  private:
   struct Direction {
     ClusterKey key{};
