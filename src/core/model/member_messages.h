@@ -71,7 +71,6 @@ struct MemberReport {
   bool is_sealed = false;
   LogPosition proposal;
   LogPosition held;
-  bool is_closed = false;
   /// It has the show time and follows the log.
   bool can_hold = false;
   /// It has found no node with the show time.

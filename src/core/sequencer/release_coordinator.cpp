@@ -12,6 +12,9 @@ constexpr Duration kFirstReportTimeout = 20ms;
 constexpr Duration kMinReportDelay = 1ms;
 /// Exceeds the longest backoff of a Reschedule.
 constexpr Duration kMaxLogLead = 2s;
+/// How long a silent member may stay while no cutoff is due, and a new one may wait for a pause.
+constexpr Duration kMaxExclusionDelay = 20ms;
+constexpr Duration kMaxAdmissionDelay = 50ms;
 
 }  // namespace
 
@@ -157,15 +160,47 @@ RoundInputs ReleaseCoordinator::get_round_inputs(const SinkEvidence& evidence) c
           reports_,     evidence,     state.hosts.get_latest(), state.out_of_service};
 }
 
-void ReleaseCoordinator::manage_sink_round(const SinkEvidence& evidence) {
-  if (is_round_open() && needs_new_round(get_round_inputs(evidence))) {
-    const auto& arbiter = reports_.get_row(get_last_sink_round().arbiter).get_member();
-    if (arbiter.is_closed && !arbiter.is_sealed) {
+LocalTime ReleaseCoordinator::find_next_cutoff(const RoundInputs& inputs) const {
+  auto known_index = release_index_;
+  for (const auto& member : inputs.previous.members) {
+    if (!has_sink(context_.rig, inputs.evidence.verdict.silent_sinks, member.sink))
+      known_index = std::min(known_index, reports_.get_row(member.sink).report.release.index);
+  }
+  if (clock_.get_estimate() == nullptr) return kDistantFuture;
+  auto time = kDistantFuture;
+  for (const auto& undecided : state_machine_.get_state().undecided) {
+    if (undecided.index <= known_index) continue;
+    time = std::min(time, clock_.get_estimate()->to_local_time(
+                              context_.rig.get_cutoff(undecided.assigned_frame)));
+  }
+  return time;
+}
+
+// Each round stops releases for several round trips, so it waits while it can.
+bool ReleaseCoordinator::is_round_change_due(const RoundInputs& inputs) {
+  const auto change = find_round_change(inputs);
+  if (std::exchange(round_change_, change) != change) round_change_time_ = context_.now;
+  switch (change) {
+    case RoundChange::kNone:
+      return false;
+    case RoundChange::kAdmission:
+      return context_.check_deadline(round_change_time_ + kMaxAdmissionDelay) ||
+             find_next_cutoff(inputs) > context_.now + context_.rig.frame_rate.get_period();
+    case RoundChange::kSuspicion:
+      return context_.check_deadline(
+          std::min(round_change_time_ + kMaxExclusionDelay, find_next_cutoff(inputs)));
+    case RoundChange::kClosed:
       context_.record_event("cutoff_missed");
       ++miss_count_;
-    }
-    start_round();
+      break;
+    case RoundChange::kRequired:
+      break;
   }
+  return true;
+}
+
+void ReleaseCoordinator::manage_sink_round(const SinkEvidence& evidence) {
+  if (is_round_open() && is_round_change_due(get_round_inputs(evidence))) start_round();
   if (is_round_open()) return;
   const auto inputs = get_round_inputs(evidence);
   const auto seal = find_seal_result(inputs);
@@ -238,6 +273,7 @@ bool ReleaseCoordinator::is_starting() const {
 
 void ReleaseCoordinator::start_round() {
   request_ = {.leader = context_.id, .round = {get_term(), request_.round.counter + 1}};
+  round_change_ = RoundChange::kNone;
 }
 
 LogIndex ReleaseCoordinator::find_release_limit(const ReleaseReport& report) const {

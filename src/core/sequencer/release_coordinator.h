@@ -50,6 +50,9 @@ class ReleaseCoordinator {
 
   [[nodiscard]] const SinkRound& get_last_sink_round() const;
   [[nodiscard]] RoundInputs get_round_inputs(const SinkEvidence& evidence) const;
+  /// The earliest cutoff of a request whose release some answering member has not reported.
+  [[nodiscard]] LocalTime find_next_cutoff(const RoundInputs& inputs) const;
+  [[nodiscard]] bool is_round_change_due(const RoundInputs& inputs);
   void manage_sink_round(const SinkEvidence& evidence);
   /// The last entry that keeps its frame after the round of `inputs`.
   [[nodiscard]] LogPosition find_kept_position(const SealResult& seal,
@@ -80,6 +83,8 @@ class ReleaseCoordinator {
   LogIndex scanned_index_;
   LogIndex untimed_index_;
   int miss_count_ = 0;
+  RoundChange round_change_ = RoundChange::kNone;
+  LocalTime round_change_time_;
 
   std::int64_t report_sequence_ = 0;
   ShowTime sink_clock_era_;

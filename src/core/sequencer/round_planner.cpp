@@ -208,20 +208,24 @@ SinkRound plan_round(LogPosition position, const RoundInputs& inputs) {
   return round;
 }
 
-bool needs_new_round(const RoundInputs& inputs) {
+RoundChange find_round_change(const RoundInputs& inputs) {
   const auto& previous = inputs.previous;
-  for (const auto& member : previous.members) {
-    const auto& report = get_member_report(member.sink, inputs);
-    if (find_sealed_report(member.sink, inputs) != nullptr ||
-        (report.round == previous.position && report.is_closed))
-      return true;
-  }
+  if (find_sealed_report(previous.arbiter, inputs) != nullptr) return RoundChange::kClosed;
   const LogPosition position{previous.position.term, previous.position.index + 1};
   const auto round = plan_round(position, inputs);
   const auto& arbiter = get_member_report(previous.arbiter, inputs);
   const bool is_era_pending = previous.era == previous.position &&
                               (arbiter.round != previous.position || !arbiter.has_started_era);
-  return round.members != previous.members || (round.era == position && !is_era_pending);
+  if (round.era == position && !is_era_pending) return RoundChange::kRequired;
+
+  auto change = round.members == previous.members ? RoundChange::kNone : RoundChange::kAdmission;
+  for (const auto& member : previous.members) {
+    if (find_sealed_report(member.sink, inputs) != nullptr) return RoundChange::kRequired;
+    if (std::ranges::count(round.members, member) > 0) continue;
+    if (!is_suspect(member.sink, inputs)) return RoundChange::kRequired;
+    change = RoundChange::kSuspicion;
+  }
+  return change;
 }
 
 }  // namespace cuelock

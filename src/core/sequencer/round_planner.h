@@ -35,8 +35,16 @@ struct SealResult {
   std::optional<LogIndex> release_limit;
 };
 
-/// True if `previous` cannot proceed, or its members should change.
-[[nodiscard]] bool needs_new_round(const RoundInputs& inputs);
+/// Why `previous` should end. The last one that applies counts.
+enum class RoundChange : std::uint8_t {
+  kNone,
+  kAdmission,
+  kSuspicion,  ///< A member is silent, and may yet answer.
+  kRequired,
+  kClosed,  ///< By its arbiter.
+};
+
+[[nodiscard]] RoundChange find_round_change(const RoundInputs& inputs);
 /// Whether opening a round requires that `sink` be sealed.
 [[nodiscard]] bool needs_seal(NodeId sink, const RoundInputs& inputs);
 /// Empty until the sinks that `needs_seal` names have answered.

@@ -132,7 +132,6 @@ MemberReport ReleaseArbiter::make_member_report() const {
       .id = state.id,
       .round = marker.round.position,
       .promised_round = marker.promised_round,
-      .is_closed = member_->is_arbiter() && state.is_closed,
       .can_hold = clock_.is_locked() && log_.has_current_release() && !feed_monitor_.is_lagging(),
       .needs_era = clock_.needs_era(),
       .has_started_era = marker.has_started_era,

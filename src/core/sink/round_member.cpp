@@ -86,8 +86,9 @@ void RoundMember::learn_release(LogPosition release) {
 }
 
 void RoundMember::close_round() {
-  if (!std::exchange(state_.is_closed, true) && !state_.is_sealed)
-    context_.record_event("round_closed");
+  // Sealing itself saves the leader a round trip.
+  if (!std::exchange(state_.is_sealed, true)) context_.record_event("round_closed");
+  state_.is_closed = true;
   drop_holds_after(state_.proposal);
 }
 

@@ -51,17 +51,20 @@ void SinkMonitor::receive_answer(const Origin& origin, const SinkProbe& probe) {
                               : std::max(probe.sent_at + kSinkProbeInterval, resume_time_);
 }
 
-bool SinkMonitor::is_prober(VoterSet healthy_voters) const {
+bool SinkMonitor::is_prober(VoterSet healthy_voters, std::optional<NodeId> leader) const {
   const auto& rig = context_.rig;
-  for (NodeId voter; has_racks_ && voter < context_.id; ++voter) {
-    if (healthy_voters[voter.value] && rig.get_rack(voter) == rig.get_rack(context_.id))
+  // The leader is the busiest voter.
+  const auto get_rank = [&](NodeId voter) { return std::pair(voter == leader, voter); };
+  for (NodeId voter; has_racks_ && voter.value < rig.voter_count; ++voter) {
+    if (healthy_voters[voter.value] && rig.get_rack(voter) == rig.get_rack(context_.id) &&
+        get_rank(voter) < get_rank(context_.id))
       return false;
   }
   return true;
 }
 
-void SinkMonitor::poll(VoterSet healthy_voters) {
-  if (is_prober(healthy_voters)) {
+void SinkMonitor::poll(VoterSet healthy_voters, std::optional<NodeId> leader) {
+  if (is_prober(healthy_voters, leader)) {
     probe_sinks();
   } else {
     std::ranges::fill(links_, Link());

@@ -14,7 +14,7 @@ class SinkMonitor {
   void receive_observation(const Origin& origin, const SinkObservation& observation) {
     observations_.at(origin.node.value) = {observation, origin.arrival};
   }
-  void poll(VoterSet healthy_voters);
+  void poll(VoterSet healthy_voters, std::optional<NodeId> leader);
   /// What observers in two racks agree on. One lossy observer thus excludes no sink.
   [[nodiscard]] const SinkObservation& get_verdict() const { return verdict_; }
 
@@ -34,7 +34,7 @@ class SinkMonitor {
     LocalTime time = kDistantPast;
   };
 
-  [[nodiscard]] bool is_prober(VoterSet healthy_voters) const;
+  [[nodiscard]] bool is_prober(VoterSet healthy_voters, std::optional<NodeId> leader) const;
   void probe_sinks();
   void publish_observation(const SinkObservation& observation);
   [[nodiscard]] std::uint64_t find_agreement(std::uint64_t SinkObservation::* field) const;

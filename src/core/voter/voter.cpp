@@ -169,7 +169,7 @@ void Voter::poll() {
   }
   release_ = std::max(release_, raft_.get_notice().release);
   if (context_.rig.has_sink_pairs()) {
-    sink_monitor_.poll(raft_.get_healthy_voters());
+    sink_monitor_.poll(raft_.get_healthy_voters(), raft_.get_leader());
     raft_.offer_leadership(placement_.find_successors(raft_.get_leader()));
   }
   drop_stale_sequencer();

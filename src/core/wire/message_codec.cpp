@@ -62,8 +62,8 @@ CUELOCK_SCHEMA(MemberState, id, release, held, doubts, proposal, is_closed, is_s
 CUELOCK_SCHEMA(MemberMarker, state, round, promised_round, merged_round, has_started_era)
 CUELOCK_SCHEMA(MemberUpdate, sender, receiver, round, round_entry, state, permitted_index,
                is_repeat)
-CUELOCK_SCHEMA(MemberReport, id, round, promised_round, is_sealed, proposal, held, is_closed,
-               can_hold, needs_era, has_started_era, asserted_epoch)
+CUELOCK_SCHEMA(MemberReport, id, round, promised_round, is_sealed, proposal, held, can_hold,
+               needs_era, has_started_era, asserted_epoch)
 CUELOCK_SCHEMA(SinkProbe, prober, sent_at)
 CUELOCK_SCHEMA(SinkObservation, silent_sinks, steady_sinks)
 CUELOCK_SCHEMA(Round, term, counter)

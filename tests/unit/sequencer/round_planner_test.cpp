@@ -58,9 +58,9 @@ struct RoundPlannerTest : testing::Test {
 };
 
 TEST_F(RoundPlannerTest, SilentArbiterIsReplacedByTheSealedWitness) {
-  EXPECT_FALSE(needs_new_round(get_inputs()));
+  EXPECT_EQ(find_round_change(get_inputs()), RoundChange::kNone);
   evidence.verdict.silent_sinks = 0b0001;
-  EXPECT_TRUE(needs_new_round(get_inputs()));
+  EXPECT_EQ(find_round_change(get_inputs()), RoundChange::kSuspicion);
   EXPECT_FALSE(needs_seal(rig.get_sink(0), get_inputs()));
   EXPECT_TRUE(needs_seal(rig.get_sink(3), get_inputs()));
   EXPECT_FALSE(find_seal_result(get_inputs()));
@@ -105,7 +105,7 @@ TEST_F(RoundPlannerTest, SinkJoinsOnlyAfterItsPartnerHasAssertedTheEpoch) {
   lose_marker(1);
   previous = plan_next_round();
   EXPECT_EQ(previous.find_member(rig.get_sink(1)), nullptr);
-  EXPECT_FALSE(needs_new_round(get_inputs()));
+  EXPECT_EQ(find_round_change(get_inputs()), RoundChange::kNone);
   add_report(0, [](MemberReport& member) { member.asserted_epoch = make_position(9); });
   const auto round = plan_round(make_position(12), get_inputs());
   EXPECT_EQ(round.members.at(1), (SinkMember{rig.get_sink(1), Incarnation(99), make_position(12)}));

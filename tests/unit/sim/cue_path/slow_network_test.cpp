@@ -39,10 +39,11 @@ std::string list_missed_targets(const LoadResult& result, const LoadTargets& tar
 class SlowNetworkTest : public Scenario {
  protected:
   void start_load(Duration duration, const NetworkProfile& profile = kSlowNetwork,
-                  const SurfaceSet& excluded_surfaces = {}) {
+                  const SurfaceSet& excluded_surfaces = {},
+                  std::size_t sink_count = read_load_setting("CUELOCK_LOAD_SINKS")) {
     const auto seed = read_load_setting("CUELOCK_LOAD_SEED");
     duration_ = duration * read_load_setting("CUELOCK_LOAD_SCALE");
-    start_cluster(make_rig(5, 48, read_load_setting("CUELOCK_LOAD_SINKS")), profile, seed);
+    start_cluster(make_rig(5, 48, sink_count), profile, seed);
     load_.emplace(*cluster_, duration_, seed, excluded_surfaces);
   }
 
@@ -122,6 +123,18 @@ TEST_F(SlowNetworkTest, StalledSurfaceDelaysNoOther) {
   }
   load_->add_stream(200);
   expect_targets();
+}
+
+TEST_F(SlowNetworkTest, BriefStallsOfAPairCostFewRounds) {
+  start_load(2s, kSlowNetwork, {}, 2);
+  std::size_t stall_count = 0;
+  for (Duration delay{}; delay < duration_; delay += 47ms) {
+    cluster_->get_scheduler().schedule_task(delay, [this, index = stall_count++ % 2] {
+      cluster_->get_host(sinks_[index]).pause_process(10ms);
+    });
+  }
+  load_->add_stream(200);
+  expect_targets({.min_on_time_percent = 95, .permits_takeovers = true});
 }
 
 }  // namespace
