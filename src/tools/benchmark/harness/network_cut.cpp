@@ -89,6 +89,23 @@ NetworkCut::NetworkCut(const ClusterConfig& config, std::size_t network) : nft_i
   rules_ = fmt::format("ip saddr {{ {0} }} drop\nip daddr {{ {0} }} drop", fmt::join(hosts, ","));
 }
 
+void start_packet_loss(const ClusterConfig& config, SurfaceId surface, int loss_percent) {
+  std::vector<std::string> hosts;
+  for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
+    std::ranges::copy(config.get_node(config.rig.get_player(surface, slot)).list_hosts(),
+                      std::back_inserter(hosts));
+  }
+  run_nft_script(start_nft(), fmt::format(R"(table ip cut {{
+    chain input {{
+      type filter hook input priority raw
+      ip saddr {{ {0} }} numgen random mod 100 < {1} drop
+      ip daddr {{ {0} }} numgen random mod 100 < {1} drop
+    }}
+  }}
+)",
+                                          fmt::join(hosts, ","), loss_percent));
+}
+
 void NetworkCut::start_cut() {
   // A drop on input gives the sender no error, as on a real network.
   run_nft_script(

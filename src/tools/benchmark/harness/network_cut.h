@@ -33,4 +33,8 @@ class NetworkCut {
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> nft_input_;
 };
 
+/// Drops `loss_percent` of the packets to and from each player of `surface`, until
+/// NetworkCut::end_cut. Requires `enter_private_network`.
+void start_packet_loss(const ClusterConfig& config, SurfaceId surface, int loss_percent);
+
 }  // namespace cuelock

@@ -1,5 +1,5 @@
-// The scenarios that measure the cue path. Apart from the faults in slow_surface and network_loss,
-// they use only the rig's network interfaces and its recording.
+// The scenarios that measure the cue path. Apart from the faults of one surface or network, they
+// use only the rig's network interfaces and its recording.
 
 #include <algorithm>
 #include <cmath>
@@ -19,6 +19,7 @@ using FractionalSeconds = std::chrono::duration<double>;
 
 constexpr Duration kSurfaceStallPeriod = 100ms;
 constexpr Duration kSurfaceStallDuration = 80ms;
+constexpr int kSurfaceLossPercent = 70;
 constexpr Duration kNetworkCutInterval = 500ms;
 /// Longer than every timeout of the protocols, and shorter than TCP's second retransmission.
 constexpr Duration kNetworkCutDuration = 300ms;
@@ -269,6 +270,17 @@ BenchmarkResult run_slow_surface(Benchmark& benchmark) {
     const std::jthread thread(stall_players, std::ref(benchmark.get_cluster()), surface);
     measurement.send_load(std::move(submissions));
   }
+  return measurement.finish_show();
+}
+
+BenchmarkResult run_lossy_surface(Benchmark& benchmark) {
+  const auto surface = benchmark.get_workload().draw_surface();
+  benchmark.get_workload().exclude_surface(surface);
+  auto submissions = plan_cue_stream(benchmark);
+  LoadMeasurement measurement(benchmark, surface);
+  start_packet_loss(benchmark.get_config(), surface, kSurfaceLossPercent);
+  measurement.send_load(std::move(submissions));
+  NetworkCut::end_cut();
   return measurement.finish_show();
 }
 

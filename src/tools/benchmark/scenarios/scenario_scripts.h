@@ -21,6 +21,7 @@ inline constexpr Duration kStreamInterval = 5ms;
 [[nodiscard]] BenchmarkResult run_burst_consoles(Benchmark& benchmark);
 [[nodiscard]] BenchmarkResult run_stream(Benchmark& benchmark);
 [[nodiscard]] BenchmarkResult run_slow_surface(Benchmark& benchmark);
+[[nodiscard]] BenchmarkResult run_lossy_surface(Benchmark& benchmark);
 [[nodiscard]] BenchmarkResult run_network_loss(Benchmark& benchmark);
 
 // leader_scenarios.cpp
@@ -52,6 +53,7 @@ struct PairFault {
 // traffic_scenarios.cpp
 [[nodiscard]] BenchmarkResult run_wide_arrays(Benchmark& benchmark);
 [[nodiscard]] BenchmarkResult run_fader_load(Benchmark& benchmark);
+[[nodiscard]] BenchmarkResult run_crowded_frame(Benchmark& benchmark);
 
 // protocol_scenario.cpp
 [[nodiscard]] BenchmarkResult run_go_protocols(Benchmark& benchmark);
@@ -69,6 +71,7 @@ struct PairFault {
 
 // console_scenario.cpp
 [[nodiscard]] BenchmarkResult run_open_consoles(Benchmark& benchmark);
+[[nodiscard]] BenchmarkResult run_many_subscribers(Benchmark& benchmark);
 
 // media_scenarios.cpp
 [[nodiscard]] BenchmarkResult run_media_recovery(Benchmark& benchmark);

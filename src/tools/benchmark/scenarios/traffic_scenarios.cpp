@@ -19,11 +19,19 @@ namespace {
 constexpr std::size_t kProbeConsoleIndex = 0;
 constexpr std::size_t kArrayConsoleIndex = 1;
 constexpr std::size_t kPanicConsoleIndex = 2;
+/// It shares its voter with the arrays.
+constexpr std::size_t kNeighborConsoleIndex = 3;
 constexpr Duration kProbeInterval = 20ms;
 constexpr std::size_t kWideArrayCueCount = 3000;
 /// An array of that size takes longer, so the probes and the panic meet it.
 constexpr Duration kWideArrayDuration = 500ms;
 constexpr Duration kPanicOffset = 250ms;
+constexpr std::size_t kCrowdedArrayCount = 10;
+constexpr std::size_t kCrowdedArrayCueCount = 1990;
+constexpr Duration kCrowdedArrayInterval = 200ms;
+constexpr Duration kCrowdedFrameDelay = 4s;
+/// The probes start this long before the crowded frame, and end this long after it.
+constexpr Duration kCrowdedFrameMargin = 1s;
 /// Such a bundle fits one packet.
 constexpr std::size_t kBundleMessageCount = 24;
 
@@ -145,12 +153,14 @@ void run_fader_phase(Benchmark& benchmark, NodeId voter, FaderPhase& phase) {
 
 BenchmarkResult run_wide_arrays(Benchmark& benchmark) {
   const auto followers = list_follower_voters(benchmark);
-  benchmark.reconnect_consoles({followers.back(), followers[0], followers[1]});
+  benchmark.reconnect_consoles({followers.back(), followers[0], followers[1], followers[0]});
   const auto period = benchmark.get_rig().frame_rate.get_period();
   std::int64_t acknowledged_count = 0;
   for (std::size_t trial = 0; trial < 2 * benchmark.get_burst_count(5); ++trial) {
     const bool has_panic = trial % 2 == 1;
     auto submissions = plan_probes(benchmark, has_panic ? kPanicOffset : kWideArrayDuration);
+    for (std::size_t index = 1; index < submissions.size(); index += 2)
+      submissions[index].console_index = kNeighborConsoleIndex;
     submissions.push_back(plan_wide_array(benchmark));
     if (has_panic) {
       auto panic = benchmark.get_workload().make_cue({});
@@ -173,9 +183,50 @@ BenchmarkResult run_wide_arrays(Benchmark& benchmark) {
 
   auto result = benchmark.finish_show();
   result.add_figures({make_figure("array_acked", acknowledged_count)});
+  add_cue_figures(result, "same", benchmark.compute_statistics([](const ClientAttempt& attempt) {
+    return attempt.request.console == get_console_name(kNeighborConsoleIndex);
+  }));
   add_cue_figures(result, "panic", benchmark.compute_statistics([](const ClientAttempt& attempt) {
     return has_verb(attempt.request, is_panic);
   }));
+  return result;
+}
+
+BenchmarkResult run_crowded_frame(Benchmark& benchmark) {
+  const auto followers = list_follower_voters(benchmark);
+  benchmark.reconnect_consoles({followers.back(), followers[0]});
+  const auto& rig = benchmark.get_rig();
+  std::int64_t accepted_count = 0;
+  for (std::size_t trial = 0; trial < benchmark.get_burst_count(3); ++trial) {
+    const auto frame = benchmark.get_cluster().wait_until_healthy().show_frame.value() +
+                       rig.frame_rate.count_frames(kCrowdedFrameDelay);
+    auto submissions = plan_probes(benchmark, 2 * kCrowdedFrameMargin);
+    for (auto& probe : submissions) probe.offset += kCrowdedFrameDelay - kCrowdedFrameMargin;
+    for (std::size_t index = 0; index < kCrowdedArrayCount; ++index) {
+      Submission array{.offset = static_cast<std::int64_t>(index) * kCrowdedArrayInterval,
+                       .console_index = kArrayConsoleIndex,
+                       .allows_retry = false};
+      while (array.cues.size() < kCrowdedArrayCueCount) {
+        const Action fade{.type = ActionType::kFade,
+                          .surfaces = rig.get_all_surfaces(),
+                          .layer = array.cues.size() % kLayerCount,
+                          .duration_frames = 30};
+        array.cues.emplace_back(benchmark.get_workload().make_cue({fade})).at_frame = frame;
+      }
+      submissions.push_back(std::move(array));
+    }
+    std::ranges::stable_sort(submissions, {}, &Submission::offset);
+    benchmark.start_submissions(std::move(submissions));
+    const auto scheduled = benchmark.remove_attempts(
+        [](const ClientAttempt& attempt) { return attempt.request.at_frame.has_value(); });
+    accepted_count =
+        std::max(accepted_count, std::ranges::count(scheduled, frame, get_acknowledged_frame));
+  }
+
+  auto result = benchmark.finish_show();
+  std::int64_t blank_count = 0;
+  for (const auto& [frame, tick] : benchmark.get_ticks()) blank_count += tick.blank_count;
+  result.add_figures({make_figure("accepted", accepted_count), make_figure("blanks", blank_count)});
   return result;
 }
 
@@ -210,7 +261,8 @@ BenchmarkResult run_fader_load(Benchmark& benchmark) {
   result.add_figures(
       {make_figure("faders", fader_count),
        make_figure("sent_moves", fader_count * (phases[1].sweep_count + phases[2].sweep_count)),
-       make_figure("logged_moves", move_count)});
+       make_figure("logged_moves", move_count),
+       make_figure("reschedules", result.reschedule_count)});
   for (const auto& phase : phases) {
     result.add_figures({make_decimal_figure(phase.name + "_thread_pct", 100 * phase.cpu_share, 1)});
     add_cue_figures(result, phase.name, benchmark.compute_statistics([&](const auto& attempt) {
