@@ -8,6 +8,8 @@ namespace cuelock {
 namespace {
 
 constexpr std::size_t kMaxTotalCost = 20'000;
+/// Every player executes all cues of a frame within one tick, whichever surfaces they address.
+constexpr std::size_t kMaxCueCountPerFrame = 2500;
 constexpr std::size_t kSurfacesPerCostUnit = 64;
 /// Every node looks at every running chain for each cue that it executes.
 constexpr std::size_t kChainCost = 64;
@@ -69,10 +71,27 @@ bool ScheduleForecast::reserve_capacity(const StampedRequest& stamped) {
   auto total_cost = total_cost_.value_or(kMaxTotalCost);
   const CueKey key{std::max(stamped.received_frame, state_machine_.get_state().minimum_frame),
                    state_machine_.get_position().index + 1};
-  if (total_cost + cost > kMaxTotalCost && advance_to(key)) total_cost = compute_cost(schedule_);
-  const bool fits = total_cost + cost <= kMaxTotalCost;
+  const auto has_capacity = [&] {
+    return total_cost + cost <= kMaxTotalCost &&
+           (stamped.request.is_immediate() ||
+            count_cues(stamped.assigned_frame) < kMaxCueCountPerFrame);
+  };
+  if (!has_capacity() && advance_to(key)) {
+    total_cost = compute_cost(schedule_);
+    reserved_counts_.clear();
+  }
+  const bool fits = has_capacity();
   total_cost_ = total_cost + (fits ? cost : 0);
+  if (fits) ++reserved_counts_[stamped.assigned_frame];
   return fits;
+}
+
+std::size_t ScheduleForecast::count_cues(ShowFrame frame) const {
+  const auto& scheduled_cues = schedule_.get_scheduled_cues();
+  const auto scheduled = scheduled_cues.find(frame);
+  const auto reserved = reserved_counts_.find(frame);
+  return (scheduled == scheduled_cues.end() ? 0 : scheduled->second.size()) +
+         (reserved == reserved_counts_.end() ? 0 : reserved->second);
 }
 
 std::optional<std::string> ScheduleForecast::find_dependent_cue(const MediaSwitch& media,

@@ -17,8 +17,8 @@ class ScheduleForecast {
                             const Reschedule* reschedule = nullptr)
       : state_machine_(state_machine), reschedule_(reschedule) {}
 
-  /// Bounds the waiting cues, and with them each node's memory and the size of a snapshot. If the
-  /// result is true, `stamped` must be logged.
+  /// Bounds the waiting cues, and with them each node's memory, the size of a snapshot and the work
+  /// of one frame. If the result is true, `stamped` must be logged.
   [[nodiscard]] bool reserve_capacity(const StampedRequest& stamped);
   /// Names a cue that would lose its asset if `media` were activated at `key`.
   [[nodiscard]] std::optional<std::string> find_dependent_cue(const MediaSwitch& media, CueKey key);
@@ -26,6 +26,7 @@ class ScheduleForecast {
  private:
   /// Executes the requests below `key.index` up to `key.frame`. Returns false if nothing changed.
   bool advance_to(CueKey key);
+  [[nodiscard]] std::size_t count_cues(ShowFrame frame) const;
 
   const VoterStateMachine& state_machine_;
   const Reschedule* reschedule_;
@@ -35,6 +36,8 @@ class ScheduleForecast {
   std::size_t request_count_ = 0;
   /// An upper bound.
   std::optional<std::size_t> total_cost_;
+  /// By frame, the reserved cues that `schedule_` does not have yet.
+  std::map<ShowFrame, std::size_t> reserved_counts_;
 };
 
 }  // namespace cuelock

@@ -8,6 +8,10 @@
 namespace cuelock {
 namespace {
 
+/// A player repeats the preview on every frame. Past the step horizon, it ends before the frame
+/// that would take it over this count.
+constexpr std::size_t kMaxPreviewCueCount = 4096;
+
 /// `cues` are in execution order.
 std::vector<MediaNeed> preview_cues(PlaybackState state, std::span<const ScheduledCue* const> cues,
                                     ShowFrame horizon) {
@@ -107,14 +111,21 @@ std::vector<MediaNeed> CueSchedule::list_media_needs(std::span<const TimedReques
       upcoming.push_back(&cue);
     }
   };
+  std::ranges::for_each(unreleased, collect_cue);
+  std::ranges::stable_sort(upcoming, {}, &ScheduledCue::key);
+  const auto unreleased_count = std::ssize(upcoming);
+  // The hold of an unreleased cue depends on every cue before it.
+  const auto required_frame =
+      upcoming.empty() ? step_horizon : std::max(step_horizon, upcoming.back()->key.frame);
   for (const auto& [frame, cues] : scheduled_) {
-    if (frame > horizon) break;
+    if (frame > horizon ||
+        (frame > required_frame && upcoming.size() + cues.size() > kMaxPreviewCueCount))
+      break;
     std::ranges::for_each(cues, collect_cue);
   }
-  std::ranges::for_each(unreleased, collect_cue);
   const auto step = find_next_step(state_);
   if (upcoming.empty() && (!step || step->key.frame > step_horizon)) return {};
-  std::ranges::sort(upcoming, {}, &ScheduledCue::key);
+  std::ranges::inplace_merge(upcoming, upcoming.begin() + unreleased_count, {}, &ScheduledCue::key);
   return preview_cues(state_, upcoming, step_horizon);
 }
 

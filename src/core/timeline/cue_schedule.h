@@ -37,7 +37,8 @@ class CueSchedule {
   [[nodiscard]] const PlaybackState& get_state() const { return state_; }
   [[nodiscard]] const auto& get_scheduled_cues() const { return scheduled_; }
   /// What the scheduled cues and `unreleased` need, up to `horizon`, and sequences up to
-  /// `step_horizon`, earliest first. Requires one surface.
+  /// `step_horizon`, earliest first. Thousands of released cues shorten `horizon`, at most to
+  /// `step_horizon`. Requires one surface.
   [[nodiscard]] std::vector<MediaNeed> list_media_needs(std::span<const TimedRequest> unreleased,
                                                         ShowFrame horizon,
                                                         ShowFrame step_horizon) const;

@@ -56,8 +56,9 @@ constexpr auto kReasons = std::to_array<ReasonDescription>({
      "The request followed a media activation that was then refused. Check `cuelock media status`, "
      "then send the request with a new request_id."},
     {RefusalReason::kScheduleFull, "schedule_full", 409,
-     "Too many actions are scheduled for future frames, or are in this one command. Cancel some "
-     "cues, wait until they have run or split the command, then use a new request_id."},
+     "The limit of 2,500 scheduled cues on one frame or of 20,000 scheduled actions is reached, or "
+     "this one command is too large. Choose another frame, cancel some cues, wait until they have "
+     "run or split the command, then use a new request_id."},
     {RefusalReason::kUnknownCue, "unknown_cue", 404,
      "The loaded show has no such list or cue number. Check the request against "
      "`cuelock show export`, or run `cuelock show load FILE`."},

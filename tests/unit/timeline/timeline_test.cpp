@@ -37,6 +37,23 @@ TEST_F(TimelineTest, ExecutesOnlyReleasedCuesAtTheirRescheduledFrames) {
   EXPECT_EQ(get_cue_sequence(5, 30), 3);
 }
 
+TEST_F(TimelineTest, ThousandsOfCuesShortenTheMediaHorizonExceptForAnUnreleasedCue) {
+  const auto list_frames = [&](int release_index, int step_horizon) {
+    timeline.follow_log(LogIndex(release_index));
+    std::vector<std::int64_t> frames;
+    for (const auto& need : timeline.list_media_needs(ShowFrame(30), ShowFrame(step_horizon)))
+      frames.push_back(need.frame.value);
+    return frames;
+  };
+  for (int index = 0; index < 5000; ++index)
+    append_operation(make_stamped_cue("released", index < 2500 ? 20 : 21));
+  EXPECT_EQ(list_frames(5000, 8), (std::vector<std::int64_t>{20}));
+  EXPECT_EQ(list_frames(5000, 21), (std::vector<std::int64_t>{20, 21}));
+  append_operation(make_stamped_cue("unreleased", 22));
+  append_operation(make_stamped_cue("unreleased", 3));
+  EXPECT_EQ(list_frames(5000, 8), (std::vector<std::int64_t>{3, 20, 21, 22}));
+}
+
 TEST_F(TimelineTest, PlayOfARemovedAssetFromAnOlderLogChangesNoLayerAndCancelsNoFollow) {
   const Action play{.surfaces = {SurfaceId(0)}};
   const ResolvedOperation chain{.steps = {{"1", 0, {play}, LayerAddress{}}, {"2"}}};
