@@ -127,6 +127,7 @@ type NodeMessage =
   | ({ type: "welcome" } & Welcome)
   | ({ type: "response"; id: number | null } & NodeResponse)
   | { type: "status"; status: Status; time_ms: number }
+  | { type: "status_changes"; status_changes: object; time_ms: number }
   | { type: "decisions"; decisions: Decision[] };
 
 /** Selects a colour and a symbol in theme.css. */

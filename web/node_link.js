@@ -15,6 +15,19 @@ const MAX_CLOCK_DRIFT = 0.001;
  * @property {() => void} handleUnauthorized
  */
 
+/**
+ * Returns a changed copy of `value`, because the panels compare a status with the previous one.
+ * @param {any} value
+ * @param {any} changes
+ * @returns {any}
+ */
+function applyChanges(value, changes) {
+  if (!(value instanceof Object) || changes?.constructor !== Object) return changes;
+  const copy = Array.isArray(value) ? [...value] : { ...value };
+  for (const key in changes) copy[key] = applyChanges(value[key], changes[key]);
+  return copy;
+}
+
 /** A WebSocket to one node. It reconnects, and polls the status, which also measures the round trip. */
 export class NodeLink {
   /**
@@ -22,6 +35,11 @@ export class NodeLink {
    * @type {Status | null}
    */
   status = null;
+  /**
+   * The status of the last event, however late, to which the next changes apply.
+   * @type {Status | null}
+   */
+  #eventStatus = null;
   /** @type {WebSocket | null} */
   #socket = null;
   /** @type {Map<number | null, (response: NodeResponse | null) => void>} */
@@ -72,7 +90,8 @@ export class NodeLink {
   setSubscribed(subscribed) {
     if (subscribed === this.#subscribed) return;
     this.#subscribed = subscribed;
-    this.#sendMessage({ type: "subscribe", topics: subscribed ? ["status", "decisions"] : [] });
+    const topics = subscribed ? ["output_changes", "decisions"] : [];
+    this.#sendMessage({ type: "subscribe", topics });
     this.#waitStart = Math.min(this.#waitStart, performance.now());
     if (!subscribed) this.#pollStatus();
   }
@@ -176,6 +195,16 @@ export class NodeLink {
     this.#nextActionTime = now + POLL_INTERVAL_MS;
   }
 
+  /** @param {Status} status @param {number} nodeTime */
+  #handleStatusEvent(status, nodeTime) {
+    this.#eventStatus = status;
+    // A congested link delivers a steady stream of old events.
+    if (this.#measureDelay(nodeTime) > STATUS_TIMEOUT_MS) return;
+    this.#storeStatus(status);
+    this.#listener.handleStatusEvent(this, status);
+    if (performance.now() - this.#pollTime > POLL_INTERVAL_MS) this.#pollStatus();
+  }
+
   /** @param {NodeMessage} message */
   #handleMessage(message) {
     switch (message.type) {
@@ -189,11 +218,13 @@ export class NodeLink {
         this.#resolversById.delete(message.id);
         break;
       case "status":
-        // A congested link delivers a steady stream of old events.
-        if (this.#measureDelay(message.time_ms) > STATUS_TIMEOUT_MS) break;
-        this.#storeStatus(message.status);
-        this.#listener.handleStatusEvent(this, message.status);
-        if (performance.now() - this.#pollTime > POLL_INTERVAL_MS) this.#pollStatus();
+        this.#handleStatusEvent(message.status, message.time_ms);
+        break;
+      case "status_changes":
+        this.#handleStatusEvent(
+          applyChanges(this.#eventStatus, message.status_changes),
+          message.time_ms,
+        );
         break;
       case "decisions":
         this.#listener.handleDecisions(message.decisions);

@@ -5,6 +5,7 @@
 #include "api/reply_json.h"
 #include "api/status_json.h"
 #include "http/client_connection.h"
+#include "http/json_changes.h"
 #include "http/websocket_frames.h"
 #include "system/clock.h"
 
@@ -27,10 +28,18 @@ std::int64_t read_event_time_ms() {
   return read_monotonic_clock().time_since_epoch() / 1ms;
 }
 
+void EventBroadcaster::StatusStream::set_status(boost::json::object next_status) {
+  const auto changes = find_json_changes(status, next_status);
+  status = std::move(next_status);
+  complete_frame = make_event_frame("status", serialize(status));
+  changes_frame =
+      changes ? make_event_frame("status_changes", serialize(*changes)) : complete_frame;
+}
+
 void EventBroadcaster::set_topics(const std::shared_ptr<ClientConnection>& connection,
                                   EventTopics topics) {
   subscribers_.erase(connection.get());
-  if (!topics.status && !topics.decisions) return;
+  if (!topics.status && !topics.status_changes && !topics.decisions) return;
   subscribers_[connection.get()] = std::make_shared<Subscriber>(Subscriber{connection, topics});
   if (!subscription_)
     subscription_ = hub_.subscribe([this](const auto& update) { handle_update(update); });
@@ -65,9 +74,11 @@ void EventBroadcaster::broadcast_updates(const Updates& updates, const Subscribe
       decisions_.push_back({decision.reply.log_index, serialize(encode_decision(decision, rig))});
     }
   }
-  const auto status_frame =
-      make_event_frame("status", serialize(encode_status(updates.back()->status, hub_.get_node(),
-                                                         rig, updates.back()->asset_alarm)));
+  auto status =
+      encode_status(updates.back()->status, hub_.get_node(), rig, updates.back()->asset_alarm);
+  stream_with_outputs_.set_status(status);
+  for (auto& surface : status.at("surfaces").as_array()) surface.as_object().erase("output");
+  stream_without_outputs_.set_status(std::move(status));
   std::map<std::size_t, SharedText> frame_by_first_decision;
   for (const auto& [key, subscriber] : subscribers) {
     std::vector<SharedText> frames;
@@ -77,7 +88,13 @@ void EventBroadcaster::broadcast_updates(const Updates& updates, const Subscribe
       if (!frame) frame = make_decisions_frame(first_index);
       frames.push_back(frame);
     }
-    if (subscriber->topics.status) frames.push_back(status_frame);
+    if (subscriber->topics.status) {
+      frames.push_back(stream_with_outputs_.complete_frame);
+    } else if (subscriber->topics.status_changes) {
+      const auto& stream =
+          subscriber->topics.outputs ? stream_with_outputs_ : stream_without_outputs_;
+      frames.push_back(subscriber->is_reading ? stream.changes_frame : stream.complete_frame);
+    }
     subscriber->is_reading = subscriber->connection->get_stream().offer_output(frames);
     if (!subscriber->is_reading) continue;
     subscriber->last_decision_index = decisions_.empty() ? LogIndex() : decisions_.back().log_index;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/json/object.hpp>
 #include <deque>
 #include <map>
 
@@ -15,6 +16,8 @@ class ClientConnection;
 
 struct EventTopics {
   bool status = false;
+  bool status_changes = false;
+  bool outputs = false;
   bool decisions = false;
 };
 
@@ -33,11 +36,21 @@ class EventBroadcaster {
     EventTopics topics;
     // The background thread writes these two.
     std::optional<LogIndex> last_decision_index;
+    /// It has received the last broadcast.
     bool is_reading = false;
   };
   struct EncodedDecision {
     LogIndex log_index;
     std::string json;
+  };
+  /// The messages for the subscribers of one variant of the status.
+  struct StatusStream {
+    boost::json::object status;
+    SharedText complete_frame;
+    /// It is `complete_frame` if the changes cannot be expressed.
+    SharedText changes_frame;
+
+    void set_status(boost::json::object next_status);
   };
   using Subscribers = std::map<const ClientConnection*, std::shared_ptr<Subscriber>>;
   using Updates = std::deque<std::shared_ptr<const StatusUpdate>>;
@@ -45,7 +58,7 @@ class EventBroadcaster {
   void handle_update(const std::shared_ptr<const StatusUpdate>& update);
   static void finish_broadcast(const Subscribers& subscribers);
 
-  // These run on the background thread, which owns `decisions_`.
+  // These run on the background thread, which owns `decisions_` and the streams.
   void broadcast_updates(const Updates& updates, const Subscribers& subscribers);
   /// The index in `decisions_` of the first one that `subscriber` needs.
   [[nodiscard]] std::size_t find_first_decision(const Subscriber& subscriber) const;
@@ -57,6 +70,8 @@ class EventBroadcaster {
   /// Those that arrived during the running broadcast.
   Updates pending_updates_;
   std::deque<EncodedDecision> decisions_;
+  StatusStream stream_with_outputs_;
+  StatusStream stream_without_outputs_;
   BackgroundThread thread_;
 };
 

@@ -30,10 +30,14 @@ EventTopics read_topics(FieldReader& reader) {
     const auto name = json.is_string() ? std::string_view(json) : std::string_view();
     if (name == "status") {
       topics.status = true;
+    } else if (name == "status_changes") {
+      topics.status_changes = true;
+    } else if (name == "output_changes") {
+      topics.status_changes = topics.outputs = true;
     } else if (name == "decisions") {
       topics.decisions = true;
     } else {
-      reader.reject_value("a topic", json, "status or decisions");
+      reader.reject_value("a topic", json, "status, status_changes, output_changes or decisions");
     }
   }
   return topics;

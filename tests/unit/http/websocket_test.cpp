@@ -170,5 +170,26 @@ TEST_F(WebSocketTest, SendsEachDecisionOnceBeforeTheStatus) {
   }
 }
 
+TEST_F(WebSocketTest, SendsChangesAfterTheFirstStatusOfEachSubscription) {
+  auto connection = authenticate_as("viewer");
+  auto status = make_healthy_status(kRig);
+  const auto read_next_event = [&] {
+    while (!wait_for_input().status_requested) {
+    }
+    ++status.last_index;
+    server->deliver_status(status);
+    return read_message(connection);
+  };
+  for (const std::string topic : {"status_changes", "output_changes"}) {
+    connection.send_bytes(
+        format_client_frame(R"({"type": "subscribe", "id": 1, "topics": [")" + topic + R"("]})"));
+    ASSERT_EQ(read_message(connection).at("status"), 200);
+    const auto surface = read_next_event().at("status").at("surfaces").at(0).as_object();
+    EXPECT_EQ(surface.contains("output"), topic == "output_changes");
+    const auto changes = read_next_event().at("status_changes");
+    EXPECT_EQ(changes, (boost::json::object{{"last_index", status.last_index.value}}));
+  }
+}
+
 }  // namespace
 }  // namespace cuelock

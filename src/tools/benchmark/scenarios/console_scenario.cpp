@@ -38,7 +38,7 @@ class NodeLink {
   }
 
   void subscribe_to_events() {
-    subscribe_to_topic("status_changes");
+    subscribe_to_topic("output_changes");
     send_message(R"({"type":"request","id":1,"method":"GET","path":"/v1/show"})");
   }
 
@@ -143,7 +143,7 @@ BenchmarkResult run_many_subscribers(Benchmark& benchmark) {
   const NodeId leader = benchmark.get_cluster().wait_until_healthy().leader.value();
   std::vector<Figure> figures;
   std::map<std::string, TimeInterval> intervals;
-  for (const std::string topic : {"status", "status_changes"})
+  for (const std::string topic : {"status", "output_changes", "status_changes"})
     intervals[topic] = run_subscriber_phase(benchmark, leader, topic, figures);
   auto result = benchmark.finish_show();
   for (const auto& phase : intervals) {
