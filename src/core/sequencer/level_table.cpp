@@ -52,6 +52,7 @@ std::vector<Action> LevelTable::list_reduced_levels() const {
 std::vector<Action> list_level_actions(const StampedRequest& stamped) {
   std::vector<Action> levels;
   const auto add_levels = [&](const std::vector<Action>& actions) {
+    levels.reserve(levels.size() + std::ranges::count(actions, ActionType::kLevel, &Action::type));
     std::ranges::copy_if(actions, std::back_inserter(levels),
                          [](const Action& action) { return action.type == ActionType::kLevel; });
   };
@@ -78,7 +79,9 @@ LevelSchedule::Change LevelSchedule::make_change(const StampedRequest& stamped) 
   Change change{.is_immediate = stamped.request.is_immediate()};
   const auto* cue = std::get_if<Cue>(&stamped.request.command);
   const auto start_time = frame_rate_.get_frame_start(stamped.assigned_frame);
-  for (const auto& action : list_level_actions(stamped)) {
+  const auto actions = list_level_actions(stamped);
+  change.levels.reserve(actions.size());
+  for (const auto& action : actions) {
     auto time = change.is_immediate ? stamped.level_time : start_time;
     if (cue != nullptr && !cue->move_times.empty()) time = cue->move_times.at(change.levels.size());
     // The limit keeps a voter with a wrong clock from blocking later moves.

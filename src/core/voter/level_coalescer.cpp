@@ -15,6 +15,19 @@ constexpr Duration kMaxEraOverlap = 300ms;
 /// A minute before an era becomes 0.6 ms, and inputs that are 0.1 ms apart keep their order.
 constexpr std::int64_t kOutageCompressionFactor = 100'000;
 
+/// Keeps the kMaxActionCount moves whose faders have had no level for the longest time, in their
+/// order. The earliest moves would be the same faders each time, if a desk keeps sending all.
+void keep_most_overdue_moves(std::vector<FaderMove*>& moves, const LevelTable& logged) {
+  if (moves.size() <= kMaxActionCount) return;
+  std::vector<std::pair<ShowTime, FaderMove*>> ranked;
+  ranked.reserve(moves.size());
+  for (auto* move : moves) ranked.emplace_back(logged.get_last_time(move->action), move);
+  const auto excess = ranked.begin() + kMaxActionCount;
+  std::ranges::nth_element(ranked, excess);
+  std::for_each(excess, ranked.end(), [](const auto& entry) { entry.second->sent = false; });
+  std::erase_if(moves, [](const FaderMove* move) { return !move->sent; });
+}
+
 }  // namespace
 
 void LevelCoalescer::set_level(const Action& action, LocalTime arrival, std::string group) {
@@ -40,12 +53,12 @@ ShowTime LevelCoalescer::clamp_to_era(ShowTime time, const Action& move) const {
   // An era can start at the last tick of its predecessor. The show time then stood still during the
   // outage, and an input from the outage must not count as older than those before it.
   const auto era = clock_.get_bound().era;
-  const auto period = context_.rig.frame_rate.get_period();
+  if (time >= era + kMaxEraOverlap + period_) return time;
   const auto level_time = previous_era_levels_.get_last_time(move);
   const auto limit =
-      (level_time <= era + kMaxEraOverlap ? std::max(era, level_time) : era) + period;
+      (level_time <= era + kMaxEraOverlap ? std::max(era, level_time) : era) + period_;
   if (time >= limit) return time;
-  return limit - std::min((limit - time) / kOutageCompressionFactor, period / 2);
+  return limit - std::min((limit - time) / kOutageCompressionFactor, period_ / 2);
 }
 
 ShowTime LevelCoalescer::convert_arrival(LocalTime arrival, ShowTime min_time,
@@ -56,9 +69,7 @@ ShowTime LevelCoalescer::convert_arrival(LocalTime arrival, ShowTime min_time,
 }
 
 ShowTime LevelCoalescer::get_max_time(LocalTime receipt_time, const Action& move) const {
-  return clamp_to_era(
-      clock_.get_estimate()->to_show_time(receipt_time) + context_.rig.frame_rate.get_period(),
-      move);
+  return clamp_to_era(clock_.get_estimate()->to_show_time(receipt_time) + period_, move);
 }
 
 ShowTime LevelCoalescer::assign_request_time(LocalTime arrival) {
@@ -118,6 +129,7 @@ void LevelCoalescer::limit_move_time(FaderMove& move) {
 void LevelCoalescer::add_move(FaderMove move) {
   limit_move_times();
   move.receipt_time = context_.now;
+  move.serial = ++last_serial_;
   pending_.resolve_conflicts(move);
   if (move.action.surfaces.empty()) return;
   if (clock_.get_estimate() == nullptr) {
@@ -138,9 +150,11 @@ void LevelCoalescer::expand_group(FaderMove& move) const {
   move.action.surfaces = group == groups.end() ? SurfaceSet() : group->surfaces;
 }
 
-Cue LevelCoalescer::list_pending_moves() {
+Cue LevelCoalescer::list_pending_moves(std::int64_t after_serial) {
   Cue moves;
+  moves.actions.reserve(pending_.get_moves().size());
   for (const auto& move : pending_.get_moves()) {
+    if (move.serial <= after_serial) continue;
     moves.actions.push_back(move.action);
     moves.move_times.push_back(move.time);
     moves.move_groups.push_back(move.group);
@@ -158,8 +172,7 @@ std::optional<Request> LevelCoalescer::take_request() {
   auto cue = take_due_moves(clock_.get_frame_at(context_.now).value_or(ShowFrame()));
   const auto frame_rate = context_.rig.frame_rate;
   in_flight_ = !cue.actions.empty();
-  next_request_time_ =
-      context_.now + (in_flight_ ? frame_rate.get_period() : kDecisionPollInterval);
+  next_request_time_ = context_.now + (in_flight_ ? period_ : kDecisionPollInterval);
   context_.wake_at(next_request_time_);
   if (!in_flight_) return std::nullopt;
   return Request{.request_id = fmt::format("faders-{}-{:016x}-{}", context_.id.value,
@@ -178,23 +191,35 @@ Cue LevelCoalescer::take_due_moves(ShowFrame frame) {
       clock_.get_estimate() == nullptr
           ? ShowTime::max()
           : context_.rig.frame_rate.get_frame_start(frame + context_.rig.lead_frames);
-  Cue cue;
-  pending_.update_moves([&](FaderMove& move) {
-    expand_group(move);
+  const auto get_current_action = [&](const FaderMove& move) {
     auto action = move.action;
     action.surfaces = action.surfaces - decided.find_superseded(action, move.time);
-    if (move.group.empty() || action.surfaces.empty()) move.action = action;
-    move.sent = !action.surfaces.empty() && move.due_time <= context_.now &&
-                move.time <= max_time && cue.actions.size() < kMaxActionCount &&
-                logged.find_superseded(action, move.time).empty();
-    if (!move.sent) return;
-    cue.actions.push_back(action);
-    cue.move_times.push_back(move.time);
-    if (!move.group.empty())
-      cue.show_index = state_machine_.get_state().shows.get_loaded()->get_index();
+    return action;
+  };
+  Cue cue;
+  pending_.update_all_moves([&](std::span<FaderMove> moves) {
+    std::vector<FaderMove*> due_moves;
+    for (auto& move : moves) {
+      const auto previous_surfaces = move.action.surfaces;
+      expand_group(move);
+      const auto action = get_current_action(move);
+      if (move.group.empty() || action.surfaces.empty()) move.action = action;
+      // The limit depends on the surfaces.
+      if (!action.surfaces.empty() && move.action.surfaces != previous_surfaces)
+        last_limit_.reset();
+      move.sent = !action.surfaces.empty() && move.due_time <= context_.now &&
+                  move.time <= max_time && logged.find_superseded(action, move.time).empty();
+      if (move.sent) due_moves.push_back(&move);
+    }
+    keep_most_overdue_moves(due_moves, logged);
+    cue.actions.reserve(due_moves.size());
+    for (const auto* move : due_moves) {
+      cue.actions.push_back(move->group.empty() ? move->action : get_current_action(*move));
+      cue.move_times.push_back(move->time);
+      if (!move->group.empty())
+        cue.show_index = state_machine_.get_state().shows.get_loaded()->get_index();
+    }
   });
-  // The limit depends on the surfaces, which may have changed.
-  last_limit_.reset();
   return cue;
 }
 

@@ -28,7 +28,9 @@ class LevelCoalescer {
   [[nodiscard]] ShowTime assign_request_time(LocalTime arrival);
   /// Takes the moves of another process, which gets some time to log them itself.
   void adopt_moves(const Cue& moves);
-  [[nodiscard]] Cue list_pending_moves();
+  /// Those with a FaderMove::serial above `after_serial`.
+  [[nodiscard]] Cue list_pending_moves(std::int64_t after_serial = 0);
+  [[nodiscard]] std::int64_t get_last_serial() const { return last_serial_; }
   /// The next cue, if one is due.
   [[nodiscard]] std::optional<Request> take_request();
   void finish_request(bool succeeded);
@@ -75,6 +77,7 @@ class LevelCoalescer {
   NodeContext& context_;
   const ClockFollower& clock_;
   const VoterStateMachine& state_machine_;
+  const Duration period_ = context_.rig.frame_rate.get_period();
   /// The moves that wait for the show time.
   std::vector<UntimedMove> untimed_;
   LevelTable own_moves_;
@@ -89,6 +92,7 @@ class LevelCoalescer {
   bool in_flight_ = false;
   bool has_time_change_ = false;
   std::int64_t request_count_ = 0;
+  std::int64_t last_serial_ = 0;
   LocalTime next_request_time_ = kDistantPast;
 };
 

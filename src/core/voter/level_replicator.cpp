@@ -21,7 +21,8 @@ LevelReplicator::LevelReplicator(NodeContext& context, VoterStore& store, LevelC
 
 void LevelReplicator::add_attempt(AttemptId attempt) {
   const auto timeout = context_.rig.voter_count > 1 ? kCopyTimeout : Duration();
-  attempts_.push_back({attempt, ++last_sequence_, context_.now + timeout});
+  attempts_.push_back(
+      {attempt, ++last_sequence_, context_.now + timeout, levels_.get_last_serial()});
   copy_timer_.reset();
 }
 
@@ -47,22 +48,26 @@ void LevelReplicator::poll(Duration reply_timeout) {
     return;
   }
   store_moves();
-  for (; !attempts_.empty() && is_safe(attempts_.front().sequence); attempts_.pop_front())
+  for (; !attempts_.empty() && is_safe(attempts_.front().sequence); attempts_.pop_front()) {
+    if (is_copied(attempts_.front().sequence)) copied_serial_ = attempts_.front().move_serial;
     replies_.push_back({attempts_.front().id, {ReplyStatus::kAcknowledged}});
+  }
   for (; !attempts_.empty() && context_.now >= attempts_.front().store_time + kRequestTimeout;
        attempts_.pop_front())
     replies_.push_back({attempts_.front().id, {ReplyStatus::kUnconfirmed}});
   if (attempts_.empty() || !copy_timer_.check_due(context_, reply_timeout)) return;
   auto voters = context_.rig.list_nodes(Role::kVoter);
-  std::erase(voters, context_.id);
-  context_.multicast_message(voters, LevelCopy{levels_.list_pending_moves(), last_sequence_});
+  std::erase_if(voters, [&](NodeId voter) {
+    return voter == context_.id || copied_sequences_[voter.value] == last_sequence_;
+  });
+  context_.multicast_message(voters,
+                             LevelCopy{levels_.list_pending_moves(copied_serial_), last_sequence_});
 }
 
-bool LevelReplicator::is_safe(std::int64_t sequence) const {
+bool LevelReplicator::is_copied(std::int64_t sequence) const {
   const auto copy_count =
       std::ranges::count_if(copied_sequences_, [&](auto copied) { return copied >= sequence; });
-  return sequence <= synced_sequence_ ||
-         (copy_count > 0 && copy_count >= std::ssize(copied_sequences_) / 2);
+  return copy_count > 0 && copy_count >= std::ssize(copied_sequences_) / 2;
 }
 
 void LevelReplicator::store_moves() {

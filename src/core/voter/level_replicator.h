@@ -27,9 +27,14 @@ class LevelReplicator {
     AttemptId id;
     std::int64_t sequence = 0;
     LocalTime store_time;
+    /// FaderMove::serial of its last move.
+    std::int64_t move_serial = 0;
   };
 
-  [[nodiscard]] bool is_safe(std::int64_t sequence) const;
+  [[nodiscard]] bool is_copied(std::int64_t sequence) const;
+  [[nodiscard]] bool is_safe(std::int64_t sequence) const {
+    return sequence <= synced_sequence_ || is_copied(sequence);
+  }
   void store_moves();
 
   NodeContext& context_;
@@ -43,6 +48,8 @@ class LevelReplicator {
   /// The same for the hard state, and for the disk.
   std::int64_t stored_sequence_ = 0;
   std::int64_t synced_sequence_ = 0;
+  /// A majority has received the moves up to this FaderMove::serial, so no copy repeats them.
+  std::int64_t copied_serial_ = 0;
   RetransmissionTimer copy_timer_;
   LocalTime next_cleanup_time_ = kDistantPast;
 };

@@ -39,10 +39,10 @@ void PendingMoves::insert_move(FaderMove move) {
   if (moves_.size() > (2 * compacted_count_) + by_fader_.size()) compact_moves();
 }
 
-void PendingMoves::update_moves(const std::function<void(FaderMove&)>& update) {
+void PendingMoves::update_all_moves(const std::function<void(std::span<FaderMove>)>& update) {
   if (moves_.empty()) return;
   sort_moves();
-  std::ranges::for_each(moves_, update);
+  update(moves_);
   compact_moves();
 }
 

@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <functional>
 #include <map>
+#include <span>
 
 #include "model/request.h"
 
@@ -16,6 +17,8 @@ struct FaderMove {
   std::string group;
   bool sent = false;
   LocalTime receipt_time = kDistantPast;
+  /// Counts the moves that this process has received, from 1.
+  std::int64_t serial = 0;
 };
 
 /// Fader moves in the order of their times. No two without a group set the same layer of a surface.
@@ -29,7 +32,11 @@ class PendingMoves {
   /// Requires `resolve_conflicts`. Ignores a move without surfaces.
   void insert_move(FaderMove move);
   /// Visits the moves in order. One that `update` leaves without surfaces is removed.
-  void update_moves(const std::function<void(FaderMove&)>& update);
+  void update_moves(const std::function<void(FaderMove&)>& update) {
+    update_all_moves([&](std::span<FaderMove> moves) { std::ranges::for_each(moves, update); });
+  }
+  /// The same in one call, unless there is no move.
+  void update_all_moves(const std::function<void(std::span<FaderMove>)>& update);
 
   /// The latest time among the moves of the faders of `action` that were received by `limit`.
   [[nodiscard]] ShowTime find_last_time(const Action& action, LocalTime limit) const;

@@ -218,5 +218,52 @@ TEST_F(FaderTest, PerformanceStartsWithFullLevelsAnArmedChaseAndNoPause) {
   EXPECT_FALSE(get_show_status().refused_go);
 }
 
+/// 1,280 faders, which is more than one cue takes.
+class ManyFadersTest : public Scenario {
+ protected:
+  static constexpr std::size_t kSurfaceCount = 80;
+
+  void SetUp() override { start_cluster(make_rig(3, kSurfaceCount)); }
+
+  void move_faders(NodeId voter, std::int64_t level) {
+    for (std::size_t index = 0; index < kSurfaceCount * kLayerCount; ++index) {
+      cluster_->submit_level(voter, {.type = ActionType::kLevel,
+                                     .surfaces = {SurfaceId(index / kLayerCount)},
+                                     .layer = index % kLayerCount,
+                                     .opacity = level});
+    }
+  }
+};
+
+TEST_F(ManyFadersTest, EveryFaderIsLoggedWhileAllKeepMoving) {
+  for (std::int64_t level = 1; level <= 8; ++level) {
+    move_faders(list_followers().front(), level);
+    advance_time(10ms);
+  }
+  std::size_t logged_count = 0;
+  const auto status = get_status(get_leader());
+  for (const auto& action : status.show.value().levels)
+    logged_count += action.surfaces.to_vector().size();
+  EXPECT_EQ(logged_count, kSurfaceCount * kLayerCount);
+}
+
+TEST_F(FaderTest, CopyOmitsTheMovesThatAMajorityHas) {
+  drop_messages({follower_}, voters_, is_message<ForwardedRequests>, 100ms);
+  move_fader(follower_, 7);
+  const auto max_move_count = std::make_shared<std::size_t>();
+  drop_messages({follower_}, voters_, [=](const Message& message) {
+    if (const auto* copy = std::get_if<LevelCopy>(&message))
+      *max_move_count = std::max(*max_move_count, copy->moves.actions.size());
+    return false;
+  });
+  const auto& attempt = cluster_->submit_level(
+      follower_, {.type = ActionType::kLevel, .surfaces = {kSurface1}, .opacity = 9}, true);
+  advance_until([&] { return attempt.is_accepted; }, 10ms);
+  EXPECT_EQ(*max_move_count, 1);
+  cut_power({follower_});
+  advance_time(kRecoveryTimeout);
+  EXPECT_EQ(get_show_status().levels.size(), 2);
+}
+
 }  // namespace
 }  // namespace cuelock::sim
