@@ -18,15 +18,14 @@ void count_reply(const Reply& reply, Duration latency, ReplyCounters& counters) 
 
 }  // namespace
 
-void AttemptTable::add_request(std::uint64_t connection_id, const Request& request, Arrival arrival,
-                               ReplyHandler on_reply, ControlInput& input) {
-  if (attempts_.size() >= kMaxPendingReplyCount && !has_verb(request, is_panic)) {
+void AttemptTable::add_request(EncodedRequest request, Arrival arrival, ReplyHandler on_reply,
+                               ControlInput& input) {
+  if (attempts_.size() >= kMaxPendingReplyCount && !request.is_panic) {
     overloaded_handlers_.push_back(std::move(on_reply));
     return;
   }
   attempts_.emplace((++last_attempt_).value, PendingAttempt{std::move(on_reply), arrival.latest});
-  input.attempts.push_back({last_attempt_, EncodedRequest(request), arrival});
-  if (request.console.empty()) input.attempts.back().request.console_hash = connection_id;
+  input.attempts.push_back({last_attempt_, std::move(request), arrival});
 }
 
 AttemptId AttemptTable::add_handler(ReplyHandler on_reply) {

@@ -30,8 +30,8 @@ using ReplyHandler = std::function<void(const Reply&)>;
 class AttemptTable {
  public:
   /// Appends the request to `input` unless too many await a reply.
-  void add_request(std::uint64_t connection_id, const Request& request, Arrival arrival,
-                   ReplyHandler on_reply, ControlInput& input);
+  void add_request(EncodedRequest request, Arrival arrival, ReplyHandler on_reply,
+                   ControlInput& input);
   /// Registers an attempt that is not a request, and so is neither limited nor counted.
   [[nodiscard]] AttemptId add_handler(ReplyHandler on_reply);
   /// Calls the handlers of the requests that add_request has refused.

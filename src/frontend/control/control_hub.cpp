@@ -241,18 +241,20 @@ std::string ControlHub::generate_request_id(std::string_view prefix) {
   return fmt::format("{}-{}-{}", prefix, state_->process_id, ++state_->generated_id_count);
 }
 
-void ControlHub::submit_request(const Request& request, Arrival arrival, ReplyHandler on_reply,
-                                std::uint64_t connection_id) {
+void ControlHub::submit_encoded_request(EncodedRequest request, const std::string& console,
+                                        Arrival arrival, ReplyHandler on_reply,
+                                        std::uint64_t connection_id) {
   for (auto& input : std::views::reverse(state_->deferred_inputs)) {
-    if (has_verb(request, is_panic) || !input.may_have_console(request.console)) continue;
+    if (request.is_panic || !input.may_have_console(console)) continue;
     input.successors.emplace_back([=, this, handler = std::move(on_reply)] {
-      submit_request(request, arrival, handler, connection_id);
+      submit_encoded_request(request, console, arrival, handler, connection_id);
     });
     return;
   }
   ++state_->command_count;
   state_->has_stream_input |= arrival.stream_id != 0;
-  state_->attempts.add_request(connection_id, request, arrival, std::move(on_reply),
+  if (console.empty()) request.console_hash = connection_id;
+  state_->attempts.add_request(std::move(request), arrival, std::move(on_reply),
                                state_->stage_input());
 }
 

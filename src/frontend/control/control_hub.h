@@ -93,7 +93,13 @@ class ControlHub {
   /// `request` must have passed validate_request. `on_reply` runs once, within 2 s of `arrival`.
   /// The sender is `request.console` or, if that is empty, `connection_id`.
   void submit_request(const Request& request, Arrival arrival, ReplyHandler on_reply,
-                      std::uint64_t connection_id = 0);
+                      std::uint64_t connection_id = 0) {
+    submit_encoded_request(EncodedRequest(request), request.console, arrival, std::move(on_reply),
+                           connection_id);
+  }
+  /// The same for a request of `console` that another thread has encoded.
+  void submit_encoded_request(EncodedRequest request, const std::string& console, Arrival arrival,
+                              ReplyHandler on_reply, std::uint64_t connection_id);
   /// Keeps the order of a console whose input is decoded on another thread. Until the matching
   /// `finish_deferred_input`, each request other than a panic waits if `may_have_console` is true
   /// for its console.

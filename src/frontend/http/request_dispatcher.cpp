@@ -126,6 +126,15 @@ class RequestDispatcher::PendingResponse {
   std::string results_;
 };
 
+RequestDispatcher::EncodedBatch::EncodedBatch(RequestBatch batch) : RequestBatch(std::move(batch)) {
+  encoded_requests.reserve(requests.size());
+  for (auto& request : requests) {
+    if (!request) continue;
+    encoded_requests.emplace_back(*request);
+    request->command = Cue();
+  }
+}
+
 RequestDispatcher::RequestDispatcher(ControlHub& hub, DocumentService& documents)
     : hub_(hub), documents_(documents), large_body_thread_(hub, "large-bodies") {}
 
@@ -168,7 +177,8 @@ void RequestDispatcher::dispatch_json(const Route& route, std::optional<JsonElem
     if (batch.has_invalid_request && hub_.reload_media_names()) {
       batch = decode_batch(route, json, hub_.get_names(), defaults);
     }
-    submit_batch(route, std::move(batch), hub_.get_show(), caller, std::move(responder));
+    submit_batch(route, EncodedBatch(std::move(batch)), hub_.get_show(), caller,
+                 std::move(responder));
   }
 }
 
@@ -187,11 +197,12 @@ void RequestDispatcher::decode_large_body(const Route& route, std::string body,
   hub_.begin_deferred_input(ConsoleSearch(text, defaults.console));
   large_body_thread_.post_computation(
       [&route, text, names = hub_.get_names(), defaults] {
-        return JsonParser().parse_document(*text).map(
-            [&](JsonElement json) { return decode_batch(route, json, names, defaults); });
+        return JsonParser().parse_document(*text).map([&](JsonElement json) {
+          return EncodedBatch(decode_batch(route, json, names, defaults));
+        });
       },
       [this, &route, show = hub_.get_show(), caller,
-       responder = std::move(responder)](Result<RequestBatch> batch) {
+       responder = std::move(responder)](Result<EncodedBatch> batch) {
         hub_.finish_deferred_input([&] {
           if (batch) return submit_batch(route, std::move(*batch), show, caller, responder);
           responder(make_refusal_response(400, "invalid_json", batch.error().message));
@@ -211,7 +222,7 @@ RequestDefaults RequestDispatcher::make_defaults(const Route& route, const Calle
   return {.console = is_grouped ? caller.address : ""};
 }
 
-void RequestDispatcher::submit_batch(const Route& route, RequestBatch batch,
+void RequestDispatcher::submit_batch(const Route& route, EncodedBatch batch,
                                      const std::shared_ptr<const Show>& show, const Caller& caller,
                                      Responder responder) {
   if (batch.array_length > kMaxArrayLength) {
@@ -221,10 +232,12 @@ void RequestDispatcher::submit_batch(const Route& route, RequestBatch batch,
   }
   if (batch.requests.empty()) return responder({200, "[]"});
   const auto response = responses_.emplace(responses_.end(), *this, std::move(responder), batch);
+  auto encoded_request = batch.encoded_requests.begin();
   for (std::size_t index = 0; index < batch.requests.size(); ++index) {
     if (auto& request = batch.requests[index]) {
       auto handler = PendingResponse::make_handler(response, index, request->request_id);
-      hub_.submit_request(*request, caller.arrival, std::move(handler), caller.connection_id);
+      hub_.submit_encoded_request(std::move(*encoded_request++), request->console, caller.arrival,
+                                  std::move(handler), caller.connection_id);
     } else if (may_name_new_group(request.error().error)) {
       refuse_unknown_surface(request.error(), show,
                              [this, response, index](const HttpResponse& refusal) {

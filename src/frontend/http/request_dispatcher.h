@@ -32,11 +32,19 @@ class RequestDispatcher {
  private:
   class PendingResponse;
 
+  /// The thread that has decoded a body also encodes its requests, and frees their commands.
+  struct EncodedBatch : RequestBatch {
+    explicit EncodedBatch(RequestBatch batch);
+
+    /// One for each valid element of `requests`.
+    std::vector<EncodedRequest> encoded_requests;
+  };
+
   void decode_large_body(const Route& route, std::string body, const Caller& caller,
                          Responder responder);
   [[nodiscard]] RequestDefaults make_defaults(const Route& route, const Caller& caller);
   /// For these two, `show` is the one with which the body was decoded.
-  void submit_batch(const Route& route, RequestBatch batch, const std::shared_ptr<const Show>& show,
+  void submit_batch(const Route& route, EncodedBatch batch, const std::shared_ptr<const Show>& show,
                     const Caller& caller, Responder responder);
   /// Calls the request invalid only if no later show load was acknowledged before it.
   void refuse_unknown_surface(InvalidRequest request, std::shared_ptr<const Show> show,
