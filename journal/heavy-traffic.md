@@ -1,0 +1,70 @@
+# Heavy traffic
+
+Five loads hurt cues that had no part in them. Each is a [benchmark](../docs/results/benchmarks.md) now. Unless a row says otherwise, the
+figures are from alternating runs on an otherwise idle virtual machine with 32 cores, at 48 surfaces with one sink.
+
+## 19,900 cues on one frame
+
+The guess was that executing them takes too long. The profile showed otherwise: to find the media that is due within 500 ms, each player sorted
+and executed all of them on each of the 30 frames before. The sort alone had four times the samples of `execute_cue`.
+
+- The scheduled cues are in order already, so the preview merges them with the unreleased ones.
+- Beyond the next 8 frames, it ends before the frame that would exceed 4,096 cues. Otherwise ten adjacent full frames would cost the same again.
+- The leader accepts 2,500 cues per frame. Every player hashes every cue within one tick, whichever surface it addresses.
+
+| `crowded_frame --bursts 1`, 16 cores | Accepted | Blank surface-ticks | Other cues on time |
+| --- | --- | --- | --- |
+| Before | 19,900 | 474, 401, 509 | 74%, 73%, 70% |
+| All three changes | 2,500 | 0, 0, 0 | 100% each |
+
+The changes were not measured apart, so it is unknown whether the preview alone would permit a higher limit.
+
+## 1,000 subscribers
+
+The cues were on time before too: a background thread encodes each event once. The problem is the link. The voter now also compares
+consecutive statuses, once for all subscribers. One that missed a message gets a complete status, so there is no history and no sequence number.
+
+| `many_subscribers --duration 3`, with `decisions` at 50 cues/s | kbit/s per subscriber | The leader's CPU time | On time |
+| --- | --- | --- | --- |
+| `status` | 3,403 to 3,458 | 31 to 35% | 100% |
+| `output_changes` | 679 to 688 | 25 to 29% | 100% |
+| `status_changes` | 219 to 223 | 25 to 29% | 100% |
+
+The first version had one topic, and was expected to save nine tenths. It saved four fifths, because the frame and the hashes of every output change on every tick.
+The console draws them, so they became a topic of their own. JSON Patch repeats a path for each value, and JSON Merge Patch can neither set
+null nor change one element of an array; neither was built.
+
+## 2,048 faders
+
+A profile of the receiving voter at 128 surfaces was flat, apart from one cost that was not linear: each HTTP array sent *all* pending moves to every voter.
+
+| `fader_load --surfaces 128 --duration 3`; the protocol thread, of which 7 to 9% is idle load | OSC | HTTP |
+| --- | --- | --- |
+| Before, five runs | 25 to 30% | 38 to 44% |
+| A copy has only the moves that no majority has, three runs | 26 to 29% | 32 to 35% |
+| And [its first transmission goes only to a majority](experiments/majority-level-copy.patch), two runs | 25 to 26% | 29 to 30% |
+
+Both later rows also allocate less, and the last one divides less. A third pair of runs is omitted: its host stalled for 25 s and 1.9 s.
+
+The patch is not adopted yet. With it, seed 284 of the simulator takes another course and meets the open bug
+[a load within a clock skip](bugs/load-within-clock-skip-loses-cue.md): cue 5 is loaded at frame 555, when the chase has run ahead to 567.
+
+**Starvation.** A cue takes 1,024 moves, and took the earliest. A desk sweeps in a fixed order, so the same faders could be left out for as long as
+all moved. A cue now takes the faders whose last logged level is oldest.
+
+**Open.** About 10 to 25% of another console's cues are one frame late, before and after, without any `Reschedule`. Even cues from the start of a frame are, which
+only the sink's congestion rule explains: one sink cannot sustain its budget for 128 surfaces. What remains of the thread's time is sending to 64 players (a quarter), and decoding each
+cue four times (a tenth).
+
+## A surface that loses 70% of its packets
+
+The [bounded cue path](bounded-cue-path.md) had already fixed the other surfaces: 100% on time without a blank in six runs of `lossy_surface`, and in the simulator from 1 to
+1,400 cues/s. The takeovers after many blank ticks are no late takeovers: neither player had a usable record. If only the player on air is lossy, there is one takeover and no blank.
+
+| Simulator, 8 surfaces, 200 cues/s, 604 ticks | Blank | No record arrived | A record had an invalid epoch | One lacked the release | Longest blank before a takeover |
+| --- | --- | --- | --- | --- | --- |
+| Fast network | 295 | 165 | 103 | 27 | 5 |
+| Slow network | 359 | 183 | 120 | 56 | 17 |
+
+A third of the blanks is avoidable. After a takeover, the former holder learns the fence only if its record and the answer both arrive, which has a
+probability of 9%. Until then it is no standby. The fence could travel with each `RecordRequest` and update; that is not built.
