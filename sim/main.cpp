@@ -17,11 +17,15 @@ struct Options {
   std::uint64_t seed_count = 1000;
   unsigned job_count = std::thread::hardware_concurrency();
   std::size_t max_failure_count = 1;
-  std::size_t sink_count = 1;
+  std::vector<std::size_t> sink_counts{1};
   bool trace = false;
   bool arena = false;
   std::int64_t arena_minutes = 180;
   std::vector<std::string> known_events;
+
+  [[nodiscard]] std::size_t get_sink_count(std::uint64_t seed) const {
+    return sink_counts[seed % sink_counts.size()];
+  }
 };
 
 struct Summary {
@@ -52,9 +56,10 @@ Summary run_seeds(const Options& options) {
     for (auto index = next_index++; index < options.seed_count; index = next_index++) {
       const auto seed = options.first_seed + index;
       get_crash_message() = fmt::format("FAILED seed {}: fatal signal\n", seed);
-      const auto result = options.arena ? run_arena_show(seed, options.arena_minutes * 1min, trace,
-                                                         options.sink_count)
-                                        : run_random_show(seed, trace, options.sink_count);
+      const auto result = options.arena
+                              ? run_arena_show(seed, options.arena_minutes * 1min, trace,
+                                               options.get_sink_count(seed))
+                              : run_random_show(seed, trace, options.get_sink_count(seed));
       const std::scoped_lock lock(summary_mutex);
       if (result) {
         ++summary.passed_count;
@@ -90,7 +95,8 @@ void print_summary(const Summary& summary, const Options& options) {
   }
   if (!summary.failures.empty()) {
     fmt::print("Reproduce with: scripts/simulate --first-seed {} --sinks {} --trace{}\n",
-               summary.failures.begin()->first, options.sink_count,
+               summary.failures.begin()->first,
+               options.get_sink_count(summary.failures.begin()->first),
                options.arena ? fmt::format(" --arena --minutes {}", options.arena_minutes) : "");
   }
   fmt::print("Seeds: {} passed, {} failed\n", summary.passed_count, summary.failures.size());
@@ -106,7 +112,7 @@ int run_simulator(int argument_count, char** arguments) {
   app.add_option("--jobs", options.job_count, "Number of threads")->check(CLI::Range(1, 1024));
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
       ->check(CLI::Range(1, INT32_MAX));
-  app.add_option("--sinks", options.sink_count, "Number of sinks")
+  app.add_option("--sinks", options.sink_counts, "Numbers of sinks, which the seeds take in turn")
       ->check(CLI::IsMember({1, 2, 4, 6}));
   app.add_flag("--trace", options.trace, "Run one seed and print everything that happens")
       ->excludes(seeds);

@@ -8,6 +8,9 @@ constexpr Duration kDisplayPollInterval = 20ms;
 /// takes almost as long, so a rig with a shorter interval may be blank for the difference.
 constexpr Duration kRoundChangeDuration = 19600us;
 
+/// A release, a record and their wake-ups.
+constexpr Duration kRenderAgainDuration = 2ms;
+
 }  // namespace
 
 DisplayChecker::DisplayChecker(Cluster& cluster, const MemberChecker& members)
@@ -30,7 +33,10 @@ void DisplayChecker::poll() {
   auto fault_end = get_fault_end(rig_.list_voters_and_sinks());
   for (const auto node : rig_.list_voters_and_sinks())
     fault_end = std::max(fault_end, cluster_.get_host(node).get_disk().get_fault_end());
-  if (fault_end + kRecoveryTimeout <= now) quiet_time_ = now;
+  // After a cold start, the sinks wait for every player.
+  if (fault_end + kRecoveryTimeout <= now &&
+      std::ranges::all_of(cluster_.get_sinks(), [&](NodeId sink) { return is_presenter(sink); }))
+    quiet_time_ = now;
 
   const auto overdue_start = now - (3 * rig_.frame_rate.get_period());
   if (display_time_ >= overdue_start) return;
@@ -65,9 +71,22 @@ bool DisplayChecker::contains_every_fault(const NodeList& domain) const {
 }
 
 bool DisplayChecker::is_presenter(NodeId sink) const {
-  const auto& round = members_.get_latest_round();
   return members_.is_member(sink) &&
-         sinks_.at(sink).output_round >= std::max(round.find_member(sink)->joined_round, round.era);
+         sinks_.at(sink).output_round >=
+             std::max(members_.get_latest_round().find_member(sink)->joined_round,
+                      members_.get_interrupting_round());
+}
+
+void DisplayChecker::observe_member_marker(NodeId sink, const MemberMarker& marker) {
+  auto& history = sinks_.at(sink);
+  const auto frame = std::exchange(history.doubt_frame, marker.state.doubts.find_first_frame());
+  if (!frame || frame == history.doubt_frame || history.is_in_doubt) return;
+  // A doubt that ends this late leaves the players no time to render again.
+  const auto now = cluster_.get_time();
+  const auto remaining = rig_.frame_rate.get_frame_start(*frame) - cluster_.get_show_time(now);
+  if (std::chrono::abs(remaining) > kRenderAgainDuration) return;
+  history.doubt_start = now + remaining;
+  history.doubt_end = now;
 }
 
 void DisplayChecker::observe_sink_tick(NodeId sink, const ClosedTick& tick) {

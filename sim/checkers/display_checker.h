@@ -10,6 +10,7 @@ class DisplayChecker final : public Observer {
  public:
   DisplayChecker(Cluster& cluster, const MemberChecker& members);
 
+  void observe_member_marker(NodeId sink, const MemberMarker& marker) override;
   void observe_sink_tick(NodeId sink, const ClosedTick& tick) override;
   void observe_displayed_tick(const DisplayedTick& displayed) override;
 
@@ -24,13 +25,15 @@ class DisplayChecker final : public Observer {
     GlobalTime doubt_start;
     GlobalTime doubt_end;
     bool is_in_doubt = false;
+    /// The earliest frame of its undecided entries.
+    std::optional<ShowFrame> doubt_frame;
   };
 
   /// Tracks `quiet_time_`, and treats a lack of ticks as blank ticks.
   void poll();
   void check_blank(SurfaceId surface, ShowFrame tick, GlobalTime start) const;
   void check_doubt(NodeId sink) const;
-  /// Whether `sink` is a member that has presented since it joined, in the current era.
+  /// Whether `sink` is a member that has presented since it joined and since the last interruption.
   [[nodiscard]] bool is_presenter(NodeId sink) const;
   /// Since when the processes of `nodes` and the links between them have had no fault.
   [[nodiscard]] GlobalTime get_fault_end(const NodeList& nodes) const;

@@ -36,6 +36,8 @@ void MemberChecker::observe_member_marker(NodeId sink, const MemberMarker& marke
     throw Violation("two sinks have different rounds at entry {}", round.position.index.value);
   if (is_new) check_latches();
   release_ = std::max(release_, round.release);
+  interrupting_round_ =
+      std::max(interrupting_round_, round.kept > round.release ? round.position : round.era);
   if (marker.find_member(sink) != nullptr) {
     auto& hold = history.holds[state.id];
     hold = std::max(hold, state.held);

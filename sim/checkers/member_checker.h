@@ -21,7 +21,9 @@ class MemberChecker final : public Observer {
 
   /// The latest round that any sink has adopted.
   [[nodiscard]] const SinkRound& get_latest_round() const { return rounds_.rbegin()->second.round; }
-  /// Whether that round names the marker that `sink` has now.
+  /// The last round that stopped every sink: it started an era, or kept entries of lost sinks.
+  [[nodiscard]] LogPosition get_interrupting_round() const { return interrupting_round_; }
+  /// Whether the latest round names the marker that `sink` has now.
   [[nodiscard]] bool is_member(NodeId sink) const;
   /// Whether its arbiter and witness can decide every held entry without a voter.
   [[nodiscard]] bool can_end_doubt() const;
@@ -47,6 +49,7 @@ class MemberChecker final : public Observer {
   std::map<LogPosition, RoundHistory> rounds_{{LogPosition(), RoundHistory()}};
   /// The highest position that a witness has latched or a round has released.
   LogPosition release_;
+  LogPosition interrupting_round_;
   /// The last stored one, by member id.
   std::map<Incarnation, MemberState> states_;
 };

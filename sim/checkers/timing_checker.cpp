@@ -9,6 +9,9 @@ constexpr Duration kTransitAllowance = 2ms;
 /// Two syncs, because one may be in progress, a round trip and four wake-ups take at most 6 ms.
 constexpr Duration kCommitTimeout = 7ms;
 
+/// An election and a round.
+constexpr Duration kHandoverTimeout = 20ms;
+
 /// No operation may follow the fourth go to or back of one command.
 bool exceeds_restore_limit(const Request& request) {
   const auto* command = std::get_if<TransportCommand>(&request.command);
@@ -55,6 +58,7 @@ void TimingChecker::schedule_readiness_check() {
 }
 
 void TimingChecker::check_readiness() const {
+  if (cluster_.get_time() < handover_end_) return;
   if (sink_lacks_prefix_) throw Violation("the sink lacks old entries without a recent fault");
   for (const NodeId node : rig_.list_voters_and_sinks()) {
     const auto status = cluster_.get_host(node).get_status();
@@ -124,6 +128,7 @@ void TimingChecker::check_backfill(const ClosedTick& tick) {
 }
 
 void TimingChecker::observe_event(NodeId node, std::string_view name) {
+  if (name == "placement_handover") handover_end_ = cluster_.get_time() + kHandoverTimeout;
   if (!rig_.is_sink(node) || rig_.has_sink_pairs()) return;
   if (name == "backfill_started") {
     sink_lacks_prefix_ = true;

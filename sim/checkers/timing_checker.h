@@ -57,6 +57,8 @@ class TimingChecker final : public Observer {
 
   Cluster& cluster_;
   const Rig& rig_;
+  /// A leader may move to another rack several seconds after a fault.
+  GlobalTime handover_end_;
   GlobalTime last_tick_time_;
   GlobalTime last_presentation_time_;
   /// The release that the sink restored from a player, and whether it still lacks the other

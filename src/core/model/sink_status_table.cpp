@@ -22,7 +22,9 @@ bool SinkStatusTable::receive_status(const Origin& origin, const SinkStatus& sta
                                      std::optional<ShowTime> now) {
   const auto& row = rows_.at(context_.rig.get_sink_index(origin.node));
   // A sink of a pair reports before it has the time.
-  const bool is_starting = context_.rig.has_sink_pairs() && origin.incarnation != row.incarnation;
+  const bool is_starting = context_.rig.has_sink_pairs() && origin.incarnation != row.incarnation &&
+                           status.sent_at == ShowTime() &&
+                           status.round.position >= row.status.round.position;
   // A delayed status from an ended sink is early or, if nobody learned of that sink's era, far
   // ahead.
   if (is_reachable(row) && !is_starting &&

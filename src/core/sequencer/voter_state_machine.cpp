@@ -301,7 +301,8 @@ void VoterStateMachine::apply_operation(const Reschedule& reschedule) {
       record->set_reply(stamped, ReplyStatus::kUnconfirmed);
     } else if (reschedule.is_release_unknown && index > known_release_index &&
                std::holds_alternative<Cancel>(stamped.request.command) &&
-               stamped.target_frame < reschedule.frame) {
+               (stamped.target_frame < reschedule.frame || reschedule.frame == ShowFrame())) {
+      // A round that starts an era has no frame, so any target may have been shown.
       state_.unconfirmed_cancels.push_back(index);
     }
     replay_resolution(state_.transport, stamped, index, *state_.shows.get_loaded());

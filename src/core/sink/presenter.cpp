@@ -217,6 +217,9 @@ void Presenter::prepare_release(LogPosition position) {
   if (!is_presenting()) release_publisher_.observe_released_cue(position, open_tick_ - 1, {});
   for (const auto& request : log_.timeline.get_unreleased()) {
     if (request.key.index > position.index) break;
+    // The partner, which announces it to the other slot, may have failed.
+    if (log_.is_paired && request.key.frame <= open_tick_)
+      release_publisher_.raise_tick_release(position);
     release_publisher_.observe_released_cue(position, request.key.frame,
                                             request.get_required_surfaces());
   }

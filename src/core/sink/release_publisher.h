@@ -41,6 +41,8 @@ class ReleasePublisher {
   void set_share(const PairShare& share) { share_ = share; }
   /// Called when the players start to render a frame.
   void start_tick() { tick_release_ = release_; }
+  /// `release` came after `start_tick`, and changes that frame.
+  void raise_tick_release(LogPosition release) { tick_release_ = release; }
   /// Repeats the release to the players that are not `delivered` and may have rendered `frame`
   /// without it. With `needs_evidence`, only if their record shows that.
   void repair_release(ShowFrame frame, const std::vector<bool>& delivered, bool needs_evidence);

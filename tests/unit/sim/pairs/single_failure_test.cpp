@@ -1,5 +1,7 @@
 // The failure of one sink, rack or link leaves no blank tick and delays no cue beyond 90 ms.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/pairs/pair_scenario.h"
 
 namespace cuelock::sim {
@@ -50,7 +52,7 @@ std::vector<FailureCase> list_failure_cases() {
   return cases;
 }
 
-/// See the known issues.
+/// journal/bugs/late-cues-without-a-leader-link.md; KnownBugPairTest requires that they fail.
 bool has_known_late_cues(const FailureCase& test_case) {
   using enum Failure;
   return test_case.part == Part::kLeader &&
@@ -165,6 +167,29 @@ TEST_P(SingleFailureTest, DisplaysAndCuesContinue) {
   EXPECT_EQ(total.unacknowledged_count, 0);
   EXPECT_TRUE(late_phase_count == 0 || has_known_late_cues(test_case));
   EXPECT_EQ(needless_exclusion_count, 0);
+}
+
+using KnownBugPairTest = SingleFailureTest;
+
+TEST_F(KnownBugPairTest, CueOfAFollowerWithoutALinkToTheLeaderIsOnTime) {
+  start_pair(PairNetwork::kLan);
+  run_load_until_phase(0ms, kFailureLoadDuration);
+  inject_failure(Failure::kLosesLink, {get_leader(), list_followers().front()});
+  const auto latency = finish_load().max_latency;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(latency, kMaxPairCueLatency), "latency");
+}
+
+TEST_F(KnownBugPairTest, CueIsOnTimeWhileTheRackOfTheLeaderFlaps) {
+  start_pair(PairNetwork::kSlow);
+  Duration latency{};
+  for (const auto phase : list_phases()) {
+    const auto nodes = list_rack(get_leader());
+    run_load_until_phase(phase, kFailureLoadDuration, nodes);
+    inject_failure(Failure::kRackFlaps, nodes);
+    latency = std::max(latency, finish_load().max_latency);
+    wait_until_settled();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(latency, kMaxPairCueLatency), "latency");
 }
 
 INSTANTIATE_TEST_SUITE_P(Pair, SingleFailureTest,

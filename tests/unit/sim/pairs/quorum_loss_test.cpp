@@ -1,0 +1,65 @@
+// The loss of the voters alone blanks no display, at whichever step of a round it comes.
+
+#include "sim/scenario.h"
+
+namespace cuelock::sim {
+namespace {
+
+class PairQuorumLossTest : public Scenario {
+ protected:
+  void SetUp() override { start_cluster(make_rig(3, 2, 2)); }
+
+  static bool has_open_proposal(const Message& message) {
+    const auto* update = std::get_if<MemberUpdate>(&message);
+    return update != nullptr && update->state.proposal > update->state.release &&
+           !update->state.is_closed;
+  }
+
+  /// Kills the voters at the next message that matches.
+  void kill_voters_at(MessagePredicate predicate) {
+    simulation_->get_triggers().run_after_message(std::move(predicate),
+                                                  [this](NodeId) { kill_nodes(voters_); });
+  }
+
+  void expect_pictures_without_voters() {
+    advance_time(400ms);
+    EXPECT_FALSE(simulation_->get_triggers().has_pending_triggers());
+    EXPECT_EQ(blank_count_, 0);
+  }
+};
+
+TEST_F(PairQuorumLossTest, WitnessLatchesAProposalThatArrivesWithTheSeal) {
+  drop_messages(nodes_, {get_witness()}, has_open_proposal, 100ms);
+  // A seal reaches the witness, if one is sent, before the arbiter's close.
+  cluster_->get_network().add_fault(
+      nodes_, {get_witness()}, {.fixed_delay = 1ms, .filter = is_message<MemberUpdate>}, 100ms);
+  kill_voters_at([](const Message& message) {
+    const auto* update = std::get_if<MemberUpdate>(&message);
+    return update != nullptr && update->state.is_sealed;
+  });
+  cluster_->submit_request(get_leader(), make_cue());
+  expect_pictures_without_voters();
+}
+
+TEST_F(PairQuorumLossTest, ArbiterAdoptsTheRoundOfAMemberInDoubt) {
+  const auto arbiter = get_arbiter();
+  const auto round = cluster_->get_sink_round().position;
+  // The arbiter hears of no new round from the voters, and of no hold in this one.
+  drop_messages(voters_, {arbiter}, [](const Message& message) {
+    const auto* request = std::get_if<ReleaseRequest>(&message);
+    return request != nullptr && request->sink_round;
+  });
+  drop_messages(nodes_, {arbiter}, [=](const Message& message) {
+    const auto* update = std::get_if<MemberUpdate>(&message);
+    return update != nullptr && update->round == round;
+  });
+  kill_voters_at([=](const Message& message) {
+    const auto* update = std::get_if<MemberUpdate>(&message);
+    return update != nullptr && update->round > round && !update->state.doubts.steps.empty();
+  });
+  cluster_->submit_request(get_leader(), make_cue());
+  expect_pictures_without_voters();
+}
+
+}  // namespace
+}  // namespace cuelock::sim
