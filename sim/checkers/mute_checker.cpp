@@ -76,7 +76,9 @@ void MuteChecker::observe_sink_attempt(const SinkAttempt& attempt) {
   } else if (attempt.reply->status == ReplyStatus::kAcknowledged) {
     std::ranges::find(writes_, &attempt, &Write::attempt)->end = cluster_.get_time();
     // A mute needs no quorum, so a replaced sink can acknowledge it before its successor has it.
-    if (attempt.addressed_old_sink && !cluster_.get_rig().has_sink_pairs()) {
+    // A member that the answer names gets it likewise, from the voter.
+    if (cluster_.get_rig().has_sink_pairs() ? !attempt.reply->unconfirmed_sinks.empty()
+                                            : attempt.addressed_old_sink) {
       forwarded_writes_.push_back({&attempt, eras_.at(attempt.voter), cluster_.get_time()});
     } else {
       replace_writes_before(attempt.sent_at);
@@ -90,18 +92,21 @@ void MuteChecker::replace_writes_before(GlobalTime time) {
 }
 
 void MuteChecker::check_forwarded_writes() {
-  const auto sink = cluster_.get_rig().get_first_sink();
-  const Host& sink_host = cluster_.get_host(sink);
   std::erase_if(forwarded_writes_, [&](ForwardedWrite& write) {
     const auto voter = write.attempt->voter;
     const Host& host = cluster_.get_host(voter);
-    // The only copy may be lost, and the times of two eras are not comparable.
-    if (host.get_process_fault_end() > write.attempt->sent_at || write.era != eras_[sink])
-      return true;
-    if (!host.has_route_to(sink_host) || !sink_host.has_route_to(host))
-      write.unreachable_time = cluster_.get_time();
-    const auto fault_end = std::max({write.unreachable_time, sink_host.get_process_fault_end(),
-                                     cluster_.get_network().get_fault_end(voter, sink)});
+    GlobalTime fault_end;
+    for (const auto sink : cluster_.get_sinks()) {
+      const Host& sink_host = cluster_.get_host(sink);
+      // The only copy may be lost, and the times of two eras are not comparable.
+      if (host.get_process_fault_end() > write.attempt->sent_at || write.era != eras_[sink])
+        return true;
+      if (!sink_host.is_running()) return false;
+      if (!host.has_route_to(sink_host) || !sink_host.has_route_to(host))
+        write.unreachable_time = cluster_.get_time();
+      fault_end = std::max({fault_end, write.unreachable_time, sink_host.get_process_fault_end(),
+                            cluster_.get_network().get_fault_end(voter, sink)});
+    }
     if (fault_end + kCatchUpTimeout > cluster_.get_time()) return false;
     replace_writes_before(write.attempt->sent_at - kMaxSinkClockOffset);
     return true;
@@ -110,6 +115,7 @@ void MuteChecker::check_forwarded_writes() {
 
 void MuteChecker::observe_sink_tick(NodeId /*sink*/, const ClosedTick& tick) {
   if (!cluster_.get_rig().has_sink_pairs()) return;
+  check_forwarded_writes();
   auto& is_explained = explained_values_[tick.tick];
   for (const auto& write : writes_) is_explained.at(write.muted ? 1 : 0) = true;
 }
