@@ -12,7 +12,7 @@ interface Rig {
   lead_frames: number;
   voters: NodeAddress[];
   spares?: NodeAddress[];
-  sink: NodeAddress;
+  sinks: NodeAddress[];
   surfaces: { name: string; players: string[] }[];
 }
 
@@ -61,7 +61,14 @@ interface TimecodeStatus {
   rate: string;
 }
 
-/** The sink's status lacks the optional fields. */
+interface SinkStatus {
+  name: string;
+  reachable: boolean;
+  member: boolean;
+  presenting: boolean;
+}
+
+/** A sink's status lacks the optional fields. */
 interface Status {
   node: string;
   ready: boolean;
@@ -71,6 +78,8 @@ interface Status {
   mute_reason: "requested" | "after_restart" | "order_unknown" | null;
   leader: string | null;
   healthy_voters: string[];
+  arbiter: string | null;
+  sinks: SinkStatus[];
   show_frame: number | null;
   clock_error_ns: number;
   last_index: number;

@@ -11,6 +11,13 @@ const MAX_STATUS_AGE_MS = 1000;
  * @property {() => void} handleUnauthorized
  */
 
+/** @param {Status} status @param {string} name */
+export function isWorkingSink(status, name) {
+  return status.sinks.some(
+    (sink) => sink.name === name && sink.reachable && sink.member && sink.presenting,
+  );
+}
+
 /**
  * 0 for an unresponsive node. A voter that its leader hears is best, then one with a leader, then a
  * node that knows the outputs.
@@ -25,7 +32,7 @@ function rankLink(link) {
 }
 
 /**
- * Keeps a link to every voter and the sink on each network, and subscribes on the best one. The
+ * Keeps a link to every voter and sink on each network, and subscribes on the best one. The
  * others are already authenticated, so a failover costs one message.
  */
 export class ClusterConnection {
@@ -73,6 +80,14 @@ export class ClusterConnection {
     return links.find((link) => link.isResponsive() && link.status?.node === name);
   }
 
+  /** The responsive link to a sink, preferably to one that presents. */
+  findSinkLink() {
+    const links = (this.welcome?.rig.sinks ?? []).flatMap(({ name }) => this.findLink(name) ?? []);
+    const workingLink = links.find(({ status }) => status && isWorkingSink(status, status.node));
+    // A sink of a pair that does not present may be cut off from the one that does.
+    return workingLink ?? (this.welcome?.rig.sinks.length === 1 ? links[0] : undefined);
+  }
+
   /**
    * The node that answers at `url`.
    * @param {string} url
@@ -89,8 +104,8 @@ export class ClusterConnection {
     const link = new NodeLink(origin, this.#token, {
       handleWelcome: (welcome) => {
         this.welcome = welcome;
-        const { voters, sink, spares = [] } = welcome.rig;
-        for (const node of [...voters, sink, ...spares]) {
+        const { voters, sinks, spares = [] } = welcome.rig;
+        for (const node of [...voters, ...sinks, ...spares]) {
           for (const nodeUrl of node.http_urls ?? [node.http_url]) this.#addLink(nodeUrl);
         }
       },

@@ -238,7 +238,7 @@ export class CommandSender {
    * @param {boolean} isFirstRoute
    */
   #sendSinkAttempts(command, isFirstRoute) {
-    const sinkLink = this.#connection.findLink(this.#connection.welcome?.rig.sink.name);
+    const sinkLink = this.#connection.findSinkLink();
     const links = [sinkLink, this.#connection.getActiveLink()].filter(Boolean);
     const timeout = isFirstRoute ? FIRST_ROUTE_TIMEOUT_MS : SEND_TIMEOUT_MS;
     for (const link of command.path === "/v1/mute" ? links : [links.at(isFirstRoute ? 0 : -1)])

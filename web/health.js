@@ -1,5 +1,6 @@
-// The alarms, the recovery progress and the table of voters.
+// The alarms, the recovery progress and the table of voters and sinks.
 
+import { isWorkingSink } from "./cluster_connection.js";
 import {
   getElement,
   renderChildren,
@@ -14,6 +15,9 @@ import { formatCode, formatMilliseconds } from "./format.js";
 const WARNING_CODES = new Set([
   "voter_unhealthy",
   "no_standby",
+  "sink_down",
+  "sink_excluded",
+  "sink_lacks_surfaces",
   "content_differs",
   "media_damaged",
   "frame_log_failing",
@@ -76,21 +80,26 @@ function renderRecovery(status, nodeStatuses) {
  * @returns {Indication}
  */
 function describeNode(name, nodeStatus, status, rig) {
-  const isSink = name === rig.sink.name;
-  if (isSink ? status.presenting : status.healthy_voters.includes(name)) {
+  const isSink = rig.sinks.some((sink) => sink.name === name);
+  if (isSink ? isWorkingSink(status, name) : status.healthy_voters.includes(name)) {
     if (!nodeStatus) return { severity: "warning", text: "Up, no link" };
+    if (rig.sinks.length > 1 && name === status.arbiter) return { severity: "ok", text: "Arbiter" };
     const text = isSink ? "Presenting" : name === status.leader ? "Leader" : "Follower";
     return { severity: "ok", text };
   }
   if (!nodeStatus) return { severity: "error", text: "Unreachable" };
   if (nodeStatus.state === "recovering") return { severity: "warning", text: "Recovering" };
-  if (isSink) return { severity: "error", text: nodeStatus.presenting ? "Cut off" : "Waiting" };
+  if (isSink) {
+    const isHeard = status.sinks.some((sink) => sink.name === name && sink.reachable);
+    const isCutOff = rig.sinks.length > 1 ? !isHeard : nodeStatus.presenting;
+    return { severity: "error", text: isCutOff ? "Cut off" : "Waiting" };
+  }
   return { severity: "error", text: nodeStatus.leader ? "Behind" : "No quorum" };
 }
 
 /** @param {Status} status @param {Rig} rig @param {ClusterConnection} connection */
 export function renderHealth(status, rig, connection) {
-  const nodes = [...rig.voters, rig.sink].map(({ name }) => ({
+  const nodes = [...rig.voters, ...rig.sinks].map(({ name }) => ({
     name,
     nodeStatus: connection.findLink(name)?.status,
   }));
@@ -106,7 +115,7 @@ export function renderHealth(status, rig, connection) {
     const hasClock = nodeStatus && nodeStatus.show_frame !== null;
     setText(clockError, hasClock ? `±${formatMilliseconds(nodeStatus.clock_error_ns, 2)}` : "–");
   });
-  // A spare serves HTTP only while it runs a voter or the sink.
+  // A spare serves HTTP only while it runs a voter or a sink.
   renderChildren(getElement("spares"), rig.spares ?? [], (row, { name, http_url }) => {
     const node = connection.findNodeName(http_url);
     setText(row.children[0], name);

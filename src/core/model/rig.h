@@ -97,6 +97,10 @@ struct Rig {
   [[nodiscard]] std::size_t get_pair(NodeId sink) const { return get_sink_index(sink) / 2; }
   /// The main, then the backup.
   [[nodiscard]] std::vector<NodeId> list_pair_sinks(std::size_t pair) const;
+  /// Requires sink pairs.
+  [[nodiscard]] NodeId get_partner_sink(NodeId sink) const {
+    return get_sink(get_sink_index(sink) ^ 1U);
+  }
   [[nodiscard]] SurfaceSet get_pair_surfaces(std::size_t pair) const;
   /// `node` is a voter or a sink. All are in rack 0 if the racks are unknown.
   [[nodiscard]] std::size_t get_rack(NodeId node) const;

@@ -4,15 +4,17 @@
 
 namespace cuelock {
 
+bool ClusterStatus::is_presenting(NodeId sink, const SurfaceSet& required) const {
+  const auto health = std::ranges::find(sinks, sink, &SinkHealth::sink);
+  return health != sinks.end() && health->is_working() &&
+         (required - health->presented_surfaces).empty();
+}
+
 bool ClusterStatus::has_redundant_sinks(const Rig& rig) const {
-  if (!rig.has_sink_pairs()) return true;
-  return sinks.size() == rig.sink_count &&
-         std::ranges::all_of(sinks, [&](const SinkHealth& health) {
-           const SurfaceSet served =
-               rig.get_pair_surfaces(rig.get_pair(health.sink)) - out_of_service;
-           return served.empty() ||
-                  (health.is_working() && (served - health.presented_surfaces).empty());
-         });
+  return !rig.has_sink_pairs() || std::ranges::all_of(rig.list_sinks(), [&](NodeId sink) {
+    const SurfaceSet served = rig.get_pair_surfaces(rig.get_pair(sink)) - out_of_service;
+    return served.empty() || is_presenting(sink, served);
+  });
 }
 
 void ClusterStatus::derive_readiness(const Rig& rig, bool accepting) {

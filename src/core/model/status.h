@@ -162,6 +162,8 @@ struct ClusterStatus {
   /// Set by the daemon: one element, or two if any host has a second address.
   std::vector<NetworkStatus> networks;
 
+  /// Whether `sink`, of a pair, works and presented `required` on its last tick.
+  [[nodiscard]] bool is_presenting(NodeId sink, const SurfaceSet& required = {}) const;
   /// Each sink of a pair presents all of its surfaces that are in service. True for a single sink.
   [[nodiscard]] bool has_redundant_sinks(const Rig& rig) const;
   /// Sets `ready` and `redundant` from the other fields and whether the leader accepts cues.

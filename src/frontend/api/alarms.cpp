@@ -300,9 +300,13 @@ std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node, const R
   if (status.frame_log_failing) {
     alarms.push_back({"frame_log_failing",
                       "The sink is dropping ticks from its frame log; playback is not affected. "
-                      "Free space on the sink's disk or replace it."});
+                      "Free space on the sink's disk or replace it." +
+                          name_failing_sinks(status, rig, &SinkHealth::frame_log_failing)});
   }
-  if (status.cue_log_failing) alarms.push_back(make_cue_log_alarm(status, node, rig));
+  if (status.cue_log_failing) {
+    alarms.emplace_back(make_cue_log_alarm(status, node, rig)).message +=
+        name_failing_sinks(status, rig, &SinkHealth::cue_log_failing);
+  }
   add_miss_alarms(status.misses, rig, alarms);
   add_mute_alarm(status.mute, alarms);
   if (status.show) add_show_alarms(*status.show, rig, alarms);

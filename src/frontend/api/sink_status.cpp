@@ -26,6 +26,14 @@ SurfaceSet get_surfaces_on_air(const ClusterStatus& status) {
   return surfaces;
 }
 
+std::string join_sink_names(const ClusterStatus& status, const Rig& rig, auto is_affected) {
+  std::vector<std::string> names;
+  for (const SinkHealth& health : status.sinks) {
+    if (std::invoke(is_affected, health)) names.push_back(rig.get_node_name(health.sink));
+  }
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
 }  // namespace
 
 std::vector<SinkHealth> list_sink_health(const ClusterStatus& status, NodeId node, const Rig& rig) {
@@ -77,16 +85,18 @@ void read_sink_fields(ObjectReader& reader, const NameIndex& names, ClusterStatu
   });
 }
 
+std::string name_failing_sinks(const ClusterStatus& status, const Rig& rig,
+                               bool SinkHealth::* is_failing) {
+  const auto names = join_sink_names(status, rig, is_failing);
+  return names.empty() ? "" : fmt::format(" Affected: {}.", names);
+}
+
 std::vector<Alarm> list_pair_alarms(const ClusterStatus& status, NodeId node, const Rig& rig) {
   std::vector<Alarm> alarms;
   const auto add_alarm = [&](std::string_view code, auto is_affected, std::string_view prefix,
                              std::string_view advice) {
-    std::vector<std::string> names;
-    for (const SinkHealth& health : status.sinks) {
-      if (is_affected(health)) names.push_back(rig.get_node_name(health.sink));
-    }
-    if (!names.empty())
-      alarms.push_back({code, fmt::format("{} {}. {}", prefix, fmt::join(names, ", "), advice)});
+    if (const auto names = join_sink_names(status, rig, is_affected); !names.empty())
+      alarms.push_back({code, fmt::format("{} {}. {}", prefix, names, advice)});
   };
   add_alarm(
       "sink_down", [](const SinkHealth& health) { return !health.reachable; },

@@ -20,6 +20,9 @@ void add_sink_fields(const ClusterStatus& status, NodeId node, const Rig& rig,
 /// Does nothing for a single sink.
 void read_sink_fields(ObjectReader& reader, const NameIndex& names, ClusterStatus& status);
 
+/// " Affected: " and the sinks of pairs for which `is_failing` is set. Empty if there is none.
+[[nodiscard]] std::string name_failing_sinks(const ClusterStatus& status, const Rig& rig,
+                                             bool SinkHealth::* is_failing);
 /// The alarms of a rig with sink pairs that name a sink.
 [[nodiscard]] std::vector<Alarm> list_pair_alarms(const ClusterStatus& status, NodeId node,
                                                   const Rig& rig);

@@ -127,6 +127,10 @@ std::uint64_t hash_settings(const ClusterConfig& config) {
   for (const Surface& surface : rig.surfaces) {
     text += fmt::format("\n{} {} {}", surface.name, surface.optional, surface.output_delay_frames);
   }
+  if (rig.has_sink_pairs()) {
+    text += fmt::format("\n{}\n", fmt::join(rig.racks, " "));
+    for (const Surface& surface : rig.surfaces) text += fmt::format("{} ", surface.pair);
+  }
   for (const NodeConfig& endpoint : list_endpoints(config)) {
     text += fmt::format("\n{} {} {} {} {}", endpoint.name, fmt::join(endpoint.list_hosts(), ","),
                         endpoint.cluster_port, endpoint.http_port, endpoint.osc_port);

@@ -80,16 +80,16 @@ Result<ExitStatus> run_restart(const DeploymentArguments& arguments) {
   if (arguments.names.empty() && !arguments.all) return make_error("restart needs NAME or --all");
   const auto config = load_current_config(arguments.cluster_directory);
   if (!config) return tl::unexpected(config.error());
-  const auto runs_sink = [&](NodeId endpoint) {
+  const auto runs_only_sink = [&](NodeId endpoint) {
     const auto node = find_assigned_node(*config, config->hosts, endpoint);
-    return node && config->rig.is_sink(*node);
+    return node && config->rig.is_sink(*node) && !config->rig.has_sink_pairs();
   };
   std::vector<NodeId> endpoints;
   for (const std::string& name : arguments.names) {
     const auto named = find_endpoint(*config, name);
     if (!named) return make_error("no node or spare is named {:?}", name);
     endpoints.push_back(get_assigned_endpoint(*config, config->hosts, named->id));
-    if (runs_sink(endpoints.back())) {
+    if (runs_only_sink(endpoints.back())) {
       return make_error(
           "restarting the sink blanks every surface; restart its service between shows");
     }
@@ -97,7 +97,8 @@ Result<ExitStatus> run_restart(const DeploymentArguments& arguments) {
   for (const NodeConfig& endpoint : list_endpoints(*config)) {
     const bool is_replaced =
         get_assigned_endpoint(*config, config->hosts, endpoint.id) != endpoint.id;
-    if (arguments.all && !runs_sink(endpoint.id) && !is_replaced) endpoints.push_back(endpoint.id);
+    if (arguments.all && !runs_only_sink(endpoint.id) && !is_replaced)
+      endpoints.push_back(endpoint.id);
   }
   return report_outcome(restart_endpoints(*config, endpoints, print_progress));
 }
@@ -181,7 +182,9 @@ void add_restart_command(CLI::App& program) {
                   [arguments] { return run_restart(*arguments); });
   CLI::Option* names =
       command.add_option("NAME", arguments->names, "Nodes or spares")->type_name("");
-  command.add_flag("--all", arguments->all, "Every voter, player and spare")->excludes(names);
+  command
+      .add_flag("--all", arguments->all, "Every node and spare, except a sink without a partner")
+      ->excludes(names);
   add_cluster_option(command, arguments->cluster_directory);
 }
 

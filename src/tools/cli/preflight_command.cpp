@@ -95,7 +95,8 @@ void add_preflight_command(CLI::App& program) {
   add_cluster_option(command, arguments->directory);
   command.add_flag("--load", arguments->load,
                    "Also load the network as the heaviest show would, for 2 s");
-  command.add_flag("--drill", arguments->drill, "Also take over every surface, and return it");
+  command.add_flag("--drill", arguments->drill,
+                   "Also take over every surface and return it, and restart each sink of a pair");
   add_json_flag(command, arguments->json);
 }
 

@@ -11,8 +11,9 @@ constexpr Duration kElectionTimeout = 6s;
 constexpr const char* kRisk =
     R"(Forced recovery lets a majority of voters elect a leader although their disks may be out of
 date. Acknowledged cues that are stored only on the missing voters are then lost, and if those
-voters are still running, two leaders can exist. First try to start or reconnect every voter.
-If that is impossible, make sure that the missing voters are stopped, then run:
+voters are still running, two leaders can exist. With sink pairs, it also declares the sinks that
+do not answer off air. First try to start or reconnect every node. If that is impossible, make
+sure that the missing voters and sinks are stopped, then run:
 
   cuelock recover --force)";
 
@@ -55,7 +56,7 @@ Result<ExitStatus> run_recover(const RecoverArguments& arguments) {
       [](const ClusterStatus& status) { return status.leader.has_value(); }, kElectionTimeout);
   if (!elected) {
     return report_failure(fmt::format(
-        "no leader was elected within {} s. Recovery needs a running sink, and a cue log on the "
+        "no leader was elected within {} s. Recovery needs a running sink, and a cue log on a "
         "sink or on one voter; see `cuelock status`.",
         kElectionTimeout / 1s));
   }

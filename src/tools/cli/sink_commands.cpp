@@ -47,7 +47,7 @@ void add_sink_command(CLI::App& program, const std::string& name, SinkVerb verb,
     command.add_option("PLAYER", arguments->player_name, "Player name")->required();
   add_cluster_option(command, arguments->directory);
   add_json_flag(command, arguments->json);
-  command.footer("This command goes straight to the sink, and needs no voter.");
+  command.footer("This command goes straight to a sink, and needs no voter.");
 }
 
 }  // namespace

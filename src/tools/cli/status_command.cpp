@@ -49,8 +49,10 @@ Result<ExitStatus> run_status(const StatusArguments& arguments) {
   const auto& rig = config->rig;
   const auto node = config->find_node(arguments.node_name);
   if (!arguments.node_name.empty() && (!node || rig.get_role(*node) == Role::kPlayer)) {
-    return make_error("--node is \"{}\"; it must be sink, or voter-0 to voter-{}",
-                      arguments.node_name, rig.voter_count - 1);
+    return make_error("--node is \"{}\"; it must be sink{}, or voter-0 to voter-{}",
+                      arguments.node_name,
+                      rig.has_sink_pairs() ? fmt::format(" to sink-{}", rig.sink_count - 1) : "",
+                      rig.voter_count - 1);
   }
   if (arguments.wait_condition == "redundant" && rig.voter_count == 1) {
     return report_failure("a cluster with 1 voter is never redundant; use --wait ready");
@@ -72,7 +74,7 @@ void add_status_command(CLI::App& program) {
                                   [arguments] { return run_status(*arguments); });
   add_directory_argument(command, arguments->directory);
   add_json_flag(command, arguments->json);
-  command.add_option("--node", arguments->node_name, "Ask this voter, or sink")->type_name("NAME");
+  command.add_option("--node", arguments->node_name, "Ask this voter or sink")->type_name("NAME");
   command.add_option("--wait", arguments->wait_condition, "First wait for this condition")
       ->check(CLI::IsMember({"ready", "redundant"}))
       ->excludes("--node");

@@ -79,10 +79,9 @@ bool is_presenting(const StatusResponse& response) {
 
 /// The responding sink itself has a picture, whatever the other sinks do.
 bool is_working_sink(const StatusResponse& response) {
-  return is_presenting(response) &&
-         std::ranges::all_of(response.status->sinks, [&](const SinkHealth& health) {
-           return health.sink != response.status->node || health.is_working();
-         });
+  const auto& status = response.status;
+  return status &&
+         (status->sinks.empty() ? status->presenting : status->is_presenting(status->node));
 }
 
 /// The first of the highest rank. `responses` must not be empty.
@@ -527,8 +526,7 @@ Result<NodeStatus> ClusterClient::fetch_status(NodeId node) const {
   return request_status(node).status;
 }
 
-Result<NodeStatus> ClusterClient::fetch_sink_status() const {
-  const auto sinks = config_.rig.list_sinks();
+Result<NodeStatus> ClusterClient::fetch_sink_status(std::span<const NodeId> sinks) const {
   if (sinks.size() == 1) return fetch_status(sinks.front());
   return select_sink_response(poll_nodes(sinks, is_working_sink, /*waits_for_all=*/true)).status;
 }

@@ -73,7 +73,10 @@ class ClusterClient {
                                     const std::stop_token& stop) const;
 
   /// From any sink that answers, preferably one that presents. Each answers for the whole rig.
-  [[nodiscard]] Result<NodeStatus> fetch_sink_status() const;
+  [[nodiscard]] Result<NodeStatus> fetch_sink_status() const {
+    return fetch_sink_status(config_.rig.list_sinks());
+  }
+  [[nodiscard]] Result<NodeStatus> fetch_sink_status(std::span<const NodeId> sinks) const;
   /// `node` is a voter or a sink.
   [[nodiscard]] Result<NodeStatus> fetch_status(NodeId node) const;
   /// The Prometheus text of a voter or the sink.

@@ -30,7 +30,7 @@ Result<SurfaceStatus> wait_for_surface(const ClusterClient& client, const Rig& r
                                        const std::string& timeout_message) {
   Result<NodeStatus> status;
   const auto is_reached = [&] {
-    status = client.fetch_status(rig.list_sinks(surface).front());
+    status = client.fetch_sink_status(rig.list_sinks(surface));
     return status && condition(status->surfaces.at(surface.value));
   };
   if (poll_until(is_reached, kSurfaceTimeout)) return status->surfaces[surface.value];
@@ -54,11 +54,17 @@ Result<> wait_until_in_service(const ClusterClient& client, const Rig& rig, Node
   std::optional<ShowFrame> first_frame;
   Result<NodeStatus> status;
   const auto is_in_service = [&] {
-    status = client.fetch_status(role == Role::kVoter ? node : rig.get_arbiter());
+    status = role == Role::kPlayer ? client.fetch_sink_status(rig.list_sinks(rig.get_surface(node)))
+                                   : client.fetch_status(node);
     if (!status) return false;
     if (role == Role::kVoter) {
       return status->recovery_state == RecoveryState::kAdmitted &&
              status->healthy_voters[node.value];
+    }
+    if (role == Role::kSink && rig.has_sink_pairs()) {
+      // A restarted sink may not yet know of its exclusion, which the voters decide.
+      return status->is_presenting(node) &&
+             client.fetch_status().value_or(*status).is_presenting(node);
     }
     if (role == Role::kSink || !status->presenting) return status->presenting;
     if (!first_frame) first_frame = status->show_frame;
@@ -101,6 +107,19 @@ Result<SurfaceStatus> wait_for_partner(const ClusterClient& client, const Rig& r
   };
   return wait_for_surface(client, rig, rig.get_surface(player), has_partner,
                           "the sink reports no standby for " + rig.get_node_name(player));
+}
+
+Result<> wait_for_partner_sink(const ClusterClient& client, const Rig& rig, NodeId sink) {
+  const NodeId partner = rig.get_partner_sink(sink);
+  const auto has_partner = [&](const ClusterStatus& status) {
+    const auto health = std::ranges::find(status.sinks, sink, &SinkHealth::sink);
+    return status.leader && health != status.sinks.end() &&
+           status.is_presenting(partner, health->presented_surfaces - status.out_of_service);
+  };
+  const auto status = client.wait_until(has_partner, kQuorumTimeout);
+  if (status) return {};
+  return make_error("{} cannot take over from {}; {}", rig.get_node_name(partner),
+                    rig.get_node_name(sink), status.error().message);
 }
 
 Result<> put_on_air(const ClusterClient& client, const Rig& rig, const SurfaceStatus& surface,

@@ -12,7 +12,7 @@ using ProgressHandler = std::function<void(const std::string&)>;
 /// Returns false if `condition` is still false after `timeout`.
 [[nodiscard]] bool poll_until(const std::function<bool()>& condition, Duration timeout);
 
-/// Waits until a player is on air or the standby, a voter is healthy, or the sink presents. What an
+/// Waits until a player is on air or the standby, a voter is healthy, or a sink presents. What an
 /// earlier process of `node` has sent does not count.
 [[nodiscard]] Result<> wait_until_in_service(const ClusterClient& client, const Rig& rig,
                                              NodeId node);
@@ -32,6 +32,11 @@ void wait_for_failure_detection(Duration elapsed = {});
 /// Waits briefly until the sink reports the partner of `player` on air or as the standby.
 [[nodiscard]] Result<SurfaceStatus> wait_for_partner(const ClusterClient& client, const Rig& rig,
                                                      NodeId player);
+
+/// Waits until a voter with a leader reports that the partner of `sink` presents every surface that
+/// `sink` does. The timeout covers an election.
+[[nodiscard]] Result<> wait_for_partner_sink(const ClusterClient& client, const Rig& rig,
+                                             NodeId sink);
 
 /// Requests a takeover, and waits until the sink presents `player`. Fails if `surface`, its
 /// current status, has `player` drained, because a takeover would end the drain.

@@ -5,6 +5,7 @@
 
 #include "config/endpoints.h"
 #include "deploy/node_operations.h"
+#include "deploy/rolling_restart.h"
 #include "maintenance/maintenance_client.h"
 #include "parsing/table_reader.h"
 
@@ -109,9 +110,9 @@ std::vector<PreflightFinding> run_load_test(const ClusterConfig& config) {
 std::vector<PreflightFinding> run_drill(const ClusterConfig& config) {
   const Rig& rig = config.rig;
   const ClusterClient client(config);
-  const auto status = client.fetch_status(rig.get_arbiter());
+  const auto status = client.fetch_sink_status();
   if (!status || !status->presenting) {
-    return {{PreflightCheck::kDrill, rig.get_node_name(rig.get_arbiter()),
+    return {{PreflightCheck::kDrill, rig.get_node_name(rig.get_first_sink()),
              status ? "is not presenting" : status.error().message,
              "Start or reconnect the sink, then repeat the drill."}};
   }
@@ -129,6 +130,15 @@ std::vector<PreflightFinding> run_drill(const ClusterConfig& config) {
     findings.push_back({PreflightCheck::kDrill, rig.surfaces[surface.value].name,
                         result.error().message,
                         "Start and undrain both players, then repeat the drill."});
+  }
+  if (!rig.has_sink_pairs()) return findings;
+  for (const NodeId sink : rig.list_sinks()) {
+    const auto result =
+        restart_endpoints(config, {get_assigned_endpoint(config, config.hosts, sink)},
+                          [](const std::string& /*line*/) {});
+    if (result) continue;
+    findings.push_back({PreflightCheck::kDrill, rig.get_node_name(sink), result.error().message,
+                        "Start and reconnect both sinks of its pair, then repeat the drill."});
   }
   return findings;
 }

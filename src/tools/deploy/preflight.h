@@ -80,6 +80,7 @@ struct RigObservation {
 [[nodiscard]] std::optional<std::string> evaluate_loaded_links(const LoadedLinks& links);
 
 /// Puts the standby of each in-service surface on air, and then the original player again.
+/// Then restarts each sink of a pair, so that its partner takes over.
 [[nodiscard]] std::vector<PreflightFinding> run_drill(const ClusterConfig& config);
 
 }  // namespace cuelock

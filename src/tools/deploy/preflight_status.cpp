@@ -10,7 +10,7 @@ namespace {
 /// The alarms that stop no cue and hide none. They fail only a rig that is not redundant.
 constexpr auto kAdvisoryAlarms = std::to_array<std::string_view>(
     {"voter_unhealthy", "no_standby", "content_differs", "media_damaged", "frame_log_failing",
-     "cue_log_failing", "go_refused"});
+     "cue_log_failing", "go_refused", "sink_down", "sink_excluded", "sink_lacks_surfaces"});
 constexpr auto kOutageAlarms =
     std::to_array<std::string_view>({"no_quorum", "sink_unreachable", "sink_not_presenting",
                                      "surface_dark", "media_missing", "network_down"});
@@ -65,8 +65,22 @@ void evaluate_status(const Rig& rig, const NodeStatus& status,
   }
   if (!status.redundant) {
     findings.push_back({PreflightCheck::kRedundancy, "cluster",
-                        "would not survive the failure of every single player and voter",
+                        rig.has_sink_pairs()
+                            ? "would not survive the failure of every single player, voter and sink"
+                            : "would not survive the failure of every single player and voter",
                         "Use 3 or 5 voters, and clear the alarms."});
+  }
+}
+
+void evaluate_racks(const Rig& rig, std::vector<PreflightFinding>& findings) {
+  for (std::size_t pair = 0; rig.has_sink_pairs() && pair < rig.get_pair_count(); ++pair) {
+    const auto sinks = rig.list_pair_sinks(pair);
+    if (rig.get_rack(sinks.front()) != rig.get_rack(sinks.back())) continue;
+    findings.push_back(
+        {PreflightCheck::kRedundancy, rig.get_node_name(sinks.front()),
+         "is not known to be in another rack than " + rig.get_node_name(sinks.back()),
+         "Put them in different racks, and give every voter and sink its `rack`.",
+         Severity::kWarning});
   }
 }
 
@@ -104,6 +118,7 @@ std::vector<PreflightFinding> evaluate_cluster_status(const Rig& rig,
   }
   std::vector<PreflightFinding> findings;
   evaluate_status(rig, *observation.status, findings);
+  evaluate_racks(rig, findings);
   evaluate_alarms(rig, observation, findings);
   evaluate_show_state(*observation.status, findings);
   return findings;

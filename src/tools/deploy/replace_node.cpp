@@ -29,13 +29,13 @@ Result<> check_idle(const ClusterConfig& config, NodeId endpoint) {
   return make_error("{} gets no datagrams from the voters; run `cuelock preflight`", name);
 }
 
-/// The first status, of the sink and then of `healthy_voters`, that satisfies `condition`. A voter
+/// The first status, of the sinks and then of `healthy_voters`, that satisfies `condition`. A voter
 /// without a link to the sink reports no presentation, although the others relay for it.
 std::optional<NodeStatus> find_status(const ClusterClient& client, const Rig& rig,
                                       VoterSet healthy_voters, const auto& condition) {
   auto sources = rig.list_nodes(Role::kVoter);
   std::erase_if(sources, [&](NodeId voter) { return !healthy_voters[voter.value]; });
-  sources.insert(sources.begin(), rig.get_arbiter());
+  std::ranges::copy(rig.list_sinks(), std::inserter(sources, sources.begin()));
   for (const NodeId source : sources) {
     if (auto status = client.fetch_status(source); status && condition(*status)) return *status;
   }
@@ -135,8 +135,9 @@ Result<HostTable> assign_node(const ClusterConfig& config, NodeId node, NodeId e
   const ClusterClient client(config);
   const auto inspection = inspect_successor(client, config, node, endpoint);
   if (!inspection) return tl::unexpected(inspection.error());
-  // The stage is dark while the sink is replaced, so only check_replaceable waits then.
-  if (!config.rig.is_sink(node)) wait_for_failure_detection(read_monotonic_clock() - start);
+  // The stage is dark while the only sink is replaced, so only check_replaceable waits then.
+  if (!config.rig.is_sink(node) || config.rig.has_sink_pairs())
+    wait_for_failure_detection(read_monotonic_clock() - start);
   const auto status = wait_for_majority_without(client, config.rig, node);
   if (!status) return tl::unexpected(status.error());
   if (const auto result =
@@ -153,6 +154,15 @@ Result<HostTable> assign_node(const ClusterConfig& config, NodeId node, NodeId e
 Result<> check_replaceable(const ClusterClient& client, const Rig& rig, VoterSet healthy_voters,
                            NodeId node) {
   if (rig.get_role(node) == Role::kVoter) return {};
+  if (rig.is_sink(node) && rig.has_sink_pairs()) {
+    const auto is_presenting = [&] {
+      const auto status = client.fetch_status();
+      return !status || status->is_presenting(node) ||
+             status->is_presenting(rig.get_partner_sink(node));
+    };
+    if (!poll_until(is_presenting, kMinDarkDuration)) return {};
+    return wait_for_partner_sink(client, rig, node);
+  }
   if (rig.is_sink(node)) {
     if (!poll_until([&] { return is_sink_connected(client, rig, healthy_voters); },
                     kMinDarkDuration))
@@ -187,6 +197,13 @@ Result<> replace_node(ClusterConfig config, NodeId node, NodeId endpoint,
   }
   const NodeConfig& moved = config.get_node(node);
   report_progress(fmt::format("{} is assigned to {}.", moved.name, moved.host));
+  if (const Rig& rig = config.rig; rig.is_sink(node) && rig.has_sink_pairs()) {
+    if (const NodeConfig& partner = config.get_node(rig.get_partner_sink(node));
+        !moved.rack.empty() && moved.rack == partner.rack) {
+      report_progress(fmt::format("Warning: rack {:?} now holds both {} and {}.", moved.rack,
+                                  moved.name, partner.name));
+    }
+  }
   return wait_until_in_service(ClusterClient(config), config.rig, node).map([&] {
     report_progress(fmt::format("{} is in service.", moved.name));
   });

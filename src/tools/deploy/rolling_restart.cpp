@@ -21,6 +21,7 @@ Result<> ensure_redundancy(const ClusterClient& client, const Rig& rig, NodeId n
                                    : Result<>();
   }
   wait_for_failure_detection();
+  if (rig.is_sink(node)) return wait_for_partner_sink(client, rig, node);
   return wait_for_majority_without(client, rig, node).map([](const NodeStatus&) {});
 }
 
@@ -49,54 +50,79 @@ Result<> restart_endpoint(const ClusterConfig& config, const ClusterClient& clie
   return node ? wait_until_in_service(client, config.rig, *node) : Result<>();
 }
 
-Result<> restart_in_order(const ClusterConfig& config, std::vector<NodeId> endpoints,
-                          const ProgressHandler& report_progress) {
-  const ClusterClient client(config);
-  const auto status = client.fetch_status();
-  if (!status) return tl::unexpected(status.error());
-  if (const auto leader = status->leader) {
-    // The whole restart then costs one election.
-    const NodeId last = get_assigned_endpoint(config, config.hosts, *leader);
-    if (std::erase(endpoints, last) > 0) endpoints.push_back(last);
-  }
-  for (const NodeId endpoint : endpoints) {
-    const std::string& name = get_endpoint(config, endpoint).name;
-    if (const auto result = restart_endpoint(config, client, endpoint); !result) {
-      return make_error("stopped at {}: {}", name, result.error().message);
+/// Moves the arbiter and then the leader to the end, so that each role changes its node only once.
+Result<> order_endpoints(const ClusterConfig& config, std::vector<NodeId>& endpoints) {
+  return ClusterClient(config).fetch_status().map([&](const NodeStatus& status) {
+    for (const auto node : {status.arbiter, status.leader}) {
+      if (!node) continue;
+      const NodeId endpoint = get_assigned_endpoint(config, config.hosts, *node);
+      if (std::erase(endpoints, endpoint) > 0) endpoints.push_back(endpoint);
     }
-    report_progress(fmt::format("Restarted {}.", name));
+  });
+}
+
+using LockedRestarts = std::function<Result<>(const std::function<void()>& renew_locks)>;
+
+/// Two commands could each find the node that the other is about to stop in service. So
+/// `run_restarts` runs with the lock of each of `sinks` that answers. Without any, no player or
+/// sink is restarted, and the voters must remain restartable.
+Result<> run_with_locks(const ClusterConfig& config, std::span<const NodeId> sinks,
+                        const LockedRestarts& run_restarts) {
+  if (sinks.empty()) return run_restarts([] {});
+  std::optional<Result<>> result;
+  const auto run_locked = [&](const std::function<void()>& renew_lock) {
+    result = make_error("the connection to the sink ended; run this command again");
+    result =
+        run_with_locks(config, sinks.subspan(1), [&](const std::function<void()>& renew_others) {
+          return run_restarts([&] {
+            renew_lock();
+            renew_others();
+          });
+        });
+  };
+  const auto sink = MaintenanceClient::create_for_node(config, sinks.front());
+  const auto is_finished = [&] { return sink.run_with_restart_lock(run_locked).value_or(true); };
+  if (!poll_until(is_finished, kLockWaitTimeout)) {
+    return make_error("another `cuelock restart` is running; wait until it ends");
   }
-  return {};
+  return result ? *result : run_with_locks(config, sinks.subspan(1), run_restarts);
 }
 
 }  // namespace
 
-Result<> restart_endpoints(const ClusterConfig& config, const std::vector<NodeId>& endpoints,
+Result<> restart_endpoints(const ClusterConfig& config, std::vector<NodeId> endpoints,
                            const ProgressHandler& report_progress) {
-  // A restarted process runs the installed release, and the sink, which stays, must still hear it.
-  const NodeId sink_endpoint =
-      get_assigned_endpoint(config, config.hosts, config.rig.get_arbiter());
-  if (const auto result = check_release(config, sink_endpoint); !result) {
-    return make_error("{}; for this upgrade, stop every node and then start them all",
-                      result.error().message);
+  // A restarted process runs the installed release, and the running sinks must still hear it.
+  for (const NodeId sink : config.rig.list_sinks()) {
+    if (const auto result =
+            check_release(config, get_assigned_endpoint(config, config.hosts, sink));
+        !result) {
+      return make_error("{}; for this upgrade, stop every node and then start them all",
+                        result.error().message);
+    }
   }
   if (auto result = check_moved_nodes(config); !result) return result;
-  // Two commands could each find the node that the other is about to stop in service.
-  std::optional<Result<>> result;
-  const auto run_restarts = [&](const std::function<void()>& renew_lock) {
-    result = make_error("the connection to the sink ended; run this command again");
-    result = restart_in_order(config, endpoints, [&](const std::string& line) {
-      report_progress(line);
-      renew_lock();
-    });
+  if (auto result = order_endpoints(config, endpoints); !result) return result;
+  const ClusterClient client(config);
+  auto next = endpoints.begin();
+  // The restart of a sink ends its lock, so it returns after one. The partner's lock covers it.
+  const auto restart_until_sink = [&](const std::function<void()>& renew_locks) -> Result<> {
+    while (next != endpoints.end()) {
+      const NodeId endpoint = *next++;
+      const std::string& name = get_endpoint(config, endpoint).name;
+      if (const auto result = restart_endpoint(config, client, endpoint); !result)
+        return make_error("stopped at {}: {}", name, result.error().message);
+      report_progress(fmt::format("Restarted {}.", name));
+      const auto node = find_assigned_node(config, config.hosts, endpoint);
+      if (node && config.rig.is_sink(*node)) break;
+      renew_locks();
+    }
+    return {};
   };
-  const MaintenanceClient sink(config, sink_endpoint);
-  const auto is_finished = [&] { return sink.run_with_restart_lock(run_restarts).value_or(true); };
-  if (!poll_until(is_finished, kLockWaitTimeout)) {
-    return make_error("another `cuelock restart` is running; wait until it ends");
-  }
-  // Without a sink no player is restarted, and the voters must remain restartable.
-  return result ? *result : restart_in_order(config, endpoints, report_progress);
+  Result<> result;
+  while (result && next != endpoints.end())
+    result = run_with_locks(config, config.rig.list_pair_sinks(0), restart_until_sink);
+  return result;
 }
 
 }  // namespace cuelock

@@ -7,8 +7,7 @@ namespace cuelock {
 /// Restarts the processes of `endpoints` one at a time, the leader last, and stops at the first
 /// that has no redundancy or does not return. A restarted process runs the installed program and
 /// reads its directory again. None of `endpoints` may run the sink.
-[[nodiscard]] Result<> restart_endpoints(const ClusterConfig& config,
-                                         const std::vector<NodeId>& endpoints,
+[[nodiscard]] Result<> restart_endpoints(const ClusterConfig& config, std::vector<NodeId> endpoints,
                                          const ProgressHandler& report_progress);
 
 }  // namespace cuelock

@@ -92,7 +92,7 @@ class MockVoter:
             "frames_per_second": 60,
             "lead_frames": 3,
             "voters": [{"name": "voter-0", "http_url": self.url}],
-            "sink": {"name": "sink", "http_url": self.url},
+            "sinks": [{"name": "sink", "http_url": self.url}],
             "spares": [{"name": "spare-0", "http_url": self.url}],
             "surfaces": self.surfaces,
         }

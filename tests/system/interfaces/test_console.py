@@ -659,3 +659,18 @@ def measure_responsiveness(browser):
         f"key_to_paint_max_ms={max(latencies):.0f} "
         f"main_thread_busy={busy_time / (time.monotonic() - start_time):.0%}"
     )
+
+
+def test_console_shows_both_sinks_and_mutes_through_the_survivor(browser, tmp_path):
+    with closing(Cluster(tmp_path / "cluster", 2, voter_count=3, sink_count=2)) as cluster:
+        cluster.start_nodes(cluster.nodes)
+        cluster.wait_for_redundancy()
+        browser.driver.get(f"{cluster.nodes['voter-0']['http_url']}/#token={cluster.token}")
+        browser.wait_for_text("#cluster-state", "Show safe")
+        cluster.end_nodes(["sink"], signal.SIGKILL)
+        browser.wait_for_text("#nodes > *", "sinkUnreachable")
+        browser.wait_for_text("#nodes > *", "sink-1Arbiter")
+        cluster.end_nodes(cluster.voters, signal.SIGKILL)
+        browser.wait_for_text("#active-node", "sink-1")
+        browser.click_button("#mute")
+        cluster.wait_for_status(lambda status: status["muted"], "the mute", "sink-1")

@@ -56,6 +56,21 @@ TEST_F(IncidentsTest, OnlyAConcurrentVoterFaultExplainsAnElection) {
   EXPECT_THAT(list_costs(), IsEmpty());
 }
 
+TEST_F(IncidentsTest, FaultRequiresAnExclusionOfItsOwnSinkInItsInterval) {
+  Rig rig = make_test_rig(2);
+  rig.sink_count = 2;
+  faults = {{.description = "a kill",
+             .interval = {LocalTime(100ms), LocalTime(200ms)},
+             .nodes = {NodeId(0), rig.get_sink(1)},
+             .excludes_sinks = true}};
+  std::vector<Exclusion> exclusions{{rig.get_sink(0), LocalTime(120ms)},
+                                    {rig.get_sink(1), LocalTime(220ms)}};
+  EXPECT_THAT(list_missing_exclusions(exclusions, faults, rig),
+              ElementsAre("the exclusion of sink-1 after a kill"));
+  exclusions.push_back({rig.get_sink(1), LocalTime(120ms)});
+  EXPECT_THAT(list_missing_exclusions(exclusions, faults, rig), IsEmpty());
+}
+
 TEST_F(IncidentsTest, DefectsAfterTheStartUpAreGroupedByCause) {
   for (const int frame : {0, 1, 5, 6, 15, 25}) {
     ticks[ShowFrame(frame)].defective = true;

@@ -81,6 +81,18 @@ TEST_F(RigFile, GivesASecondAddressToEveryProcessOfItsHost) {
   EXPECT_THAT(find_endpoint(load_host("a"), "sink")->list_hosts(), ElementsAre("192.0.2.3"));
 }
 
+TEST_F(RigFile, AddsASecondSinkToAnExistingCluster) {
+  ASSERT_TRUE(generate_edited());
+  const auto previous = load_host("a");
+  output_directory_ += "-2";
+  ASSERT_TRUE(generate_edited(R"(sink = "c")", R"(sinks = ["c", "p"])", previous.directory));
+  const auto config = load_host("p");
+  EXPECT_EQ(config.cluster_key, previous.cluster_key);
+  EXPECT_EQ(config.operator_token, previous.operator_token);
+  EXPECT_EQ(config.get_node(config.rig.get_sink(1)).host, "192.0.2.4");
+  EXPECT_THAT(config.rig.racks, ElementsAre(0, 1, 2, 2, 1));
+}
+
 TEST_F(RigFile, NamesTheLineOfEachErrorAndWritesNothing) {
   const std::vector<std::array<std::string, 3>> cases{
       {"version = 1", "version = 2", ":1: version is 2"},
@@ -89,6 +101,9 @@ TEST_F(RigFile, NamesTheLineOfEachErrorAndWritesNothing) {
       {R"(["a", "p"])", R"(["p"])", ":17: surfaces[0].players has 1 hosts"},
       {R"(, "c"])", "]", ":2: voters has 2 hosts"},
       {R"(sink = "c")", R"(sink = "x")", ":3: sink has \"x\", which is not in the table hosts"},
+      {R"(sink = "c")", R"(sinks = ["b", "p"])", ":3: sinks is unsafe: rack \"right\" holds both"},
+      {R"(sink = "c")", R"(sinks = ["a", "b", "c"])", ":3: sinks has 3 hosts"},
+      {R"(sink = "c")", "sink = 'c'\nsinks = ['c']", ":3: sink must not be given with sinks"},
       {R"(["s", "s"])", "[]", ":14: hosts.s runs nothing"},
       {R"(["wall"])", R"(["floor"])", ":5: groups[0].surfaces is invalid"},
       {"192.0.2.2", "192.0.2.1", ":11: hosts.b.address is a duplicate"},

@@ -39,7 +39,8 @@ void Benchmark::start_show() {
   if (!options_.uses_running_rig()) cluster_.start_all_nodes();
   first_status_ = cluster_.wait_until_healthy();
   if (options_.uses_running_rig()) {
-    clock_sampler_.emplace(get_config());
+    for (const NodeId sink : get_rig().list_sinks())
+      clock_samplers_.emplace_back(get_config(), sink);
     if (options_.traces_nodes) {
       rig_tracer_.emplace(get_config());
       cluster_.sleep_for(kTraceSettlingTime);
@@ -67,14 +68,26 @@ BenchmarkResult Benchmark::finish_show(const TickObserver& tick_observer,
   }
   const auto recording = options_.uses_running_rig() ? leave_running_rig(status) : stop_cluster();
   write_evidence_files(recording);
+  // A displayed tick has the first sink's time, which is extrapolated while that sink is down.
+  std::optional<LocalTime> measured_start;
+  const auto observe_outputs = [&](const DisplayedTick& displayed) {
+    measured_start.reset();
+    for (const SinkTick& output : displayed.outputs) {
+      if (measured_start || output.tick.tick != displayed.tick.tick) continue;
+      measured_start = recording.sink_clocks.at(get_rig().get_sink_index(output.sink))
+                           .to_local_time(output.tick.presented_at - output.tick.lateness);
+    }
+  };
   const auto observe_tick = [&](const ClosedTick& tick) {
     auto& summary = ticks_[tick.tick] = summarize_tick(tick, get_rig(), excluded_surface_);
-    summary.nominal_start = recording.sink_clock.to_local_time(summary.nominal_start);
-    evidence_.observe_tick(recording.sink_clock.to_local_time(tick.presented_at), tick.records);
+    summary.nominal_start =
+        measured_start.value_or(recording.sink_clocks.front().to_local_time(summary.nominal_start));
+    evidence_.observe_tick(summary.nominal_start + tick.lateness, tick.records);
     if (tick_observer) tick_observer(tick);
   };
   const auto report =
       unwrap_result(verify_recording(recording.config, {.observe_tick = observe_tick,
+                                                        .observe_displayed_tick = observe_outputs,
                                                         .observe_request = request_observer,
                                                         .range = recording.range}));
   const auto log = read_latest_log(recording.config);
@@ -102,7 +115,7 @@ BenchmarkResult Benchmark::finish_show(const TickObserver& tick_observer,
       .real_time_priority = stall_probe_.has_real_time_priority(),
       .usage = recording.usage,
       .clock = options_.uses_running_rig()
-                   ? std::optional(compute_clock_accuracy(recording.sink_clock.get_error_bound()))
+                   ? std::optional(compute_clock_accuracy(recording.sink_clocks))
                    : std::nullopt,
       .exclusions =
           get_rig().has_sink_pairs()
@@ -191,38 +204,44 @@ Benchmark::Recording Benchmark::stop_cluster() {
   progress_.print_event("Stopping the cluster and verifying every recorded frame");
   cluster_.stop_all_nodes();
   for (const auto& [start, end] : stall_probe_.list_stalls()) stalls_.emplace_back(start, end);
-  return {
-      .config = get_config(),
-      .sink_clock = ClockOffset({{.offset = clock_offsets_.at(get_rig().get_first_sink().value)}}),
-      .usage = ProcessUsage{.player_peak_rss_kb = player_peak_rss_kb,
-                            .player_cpu_share = read_player_cpu_share(cluster_),
-                            .leader_cpu_share = cluster_.get_leader_cpu_share(),
-                            .sink_cpu_shares = cluster_.list_sink_cpu_shares()}};
+  std::vector<ClockOffset> sink_clocks;
+  for (const NodeId sink : get_rig().list_sinks())
+    sink_clocks.push_back(
+        ClockOffset({{.offset = clock_offsets_.at(get_rig().get_node_index(sink))}}));
+  return {.config = get_config(),
+          .sink_clocks = std::move(sink_clocks),
+          .usage = ProcessUsage{.player_peak_rss_kb = player_peak_rss_kb,
+                                .player_cpu_share = read_player_cpu_share(cluster_),
+                                .leader_cpu_share = cluster_.get_leader_cpu_share(),
+                                .sink_cpu_shares = cluster_.list_sink_cpu_shares()}};
 }
 
 /// This machine's stalls are not those of the rig, so they exempt no tick.
 Benchmark::Recording Benchmark::leave_running_rig(const ClusterStatus& final_status) {
-  auto sink_clock = clock_sampler_.value().finish_sampling();
+  std::vector<ClockOffset> sink_clocks;
+  std::ranges::transform(clock_samplers_, std::back_inserter(sink_clocks),
+                         &SinkClockSampler::finish_sampling);
   progress_.print_event(stage_guard_.value().clear_stage());
   progress_.print_event("Collecting the logs and verifying every frame of this run");
   auto config = unwrap_result(collect_recording(get_config(), options_.keep_directory));
   if (rig_tracer_) rig_tracer_->write_traces(config);
   return {.config = std::move(config),
-          .sink_clock = std::move(sink_clock),
+          .sink_clocks = std::move(sink_clocks),
           .range = RecordedPerformance{.start_frame = first_status_.show_frame.value(),
                                        .start_index = first_status_.release_index + 1,
                                        .end_frame = final_status.show_frame,
                                        .end_index = final_status.release_index + 1}};
 }
 
-/// The files hold readings of the sink's clock. A history can be too large to convert in a copy.
+/// The files hold readings of the first sink's clock. A history can be too large to convert in a
+/// copy.
 void Benchmark::write_evidence_files(const Recording& recording) {
   std::vector<Duration> offsets;
   offsets.reserve(history_.attempts.size());
   for (const auto& attempt : history_.attempts)
-    offsets.push_back(recording.sink_clock.get_offset(attempt.intended_at));
+    offsets.push_back(recording.sink_clocks.front().get_offset(attempt.intended_at));
   // Only a cluster on this machine has cut-offs and stalls, and its offset is constant.
-  const Duration constant_offset = recording.sink_clock.get_offset({});
+  const Duration constant_offset = recording.sink_clocks.front().get_offset({});
   const auto shift_evidence = [&](int sign) {
     const auto shift_times = [=](Duration offset, auto&... times) {
       ((times += sign * offset), ...);
@@ -239,7 +258,10 @@ void Benchmark::write_evidence_files(const Recording& recording) {
   shift_evidence(-1);
 }
 
-ClockAccuracy Benchmark::compute_clock_accuracy(Duration error_bound) const {
+ClockAccuracy Benchmark::compute_clock_accuracy(std::span<const ClockOffset> sink_clocks) const {
+  Duration error_bound{};
+  for (const auto& clock : sink_clocks)
+    error_bound = std::max(error_bound, clock.get_error_bound());
   const auto compute_on_time_percent = [&](Duration error) {
     TickSummaries ticks = ticks_;
     for (auto& [frame, tick] : ticks) tick.nominal_start += error;

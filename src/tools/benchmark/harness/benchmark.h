@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <unordered_set>
 
@@ -99,7 +100,7 @@ class Benchmark {
  private:
   struct Recording {
     ClusterConfig config;
-    ClockOffset sink_clock;
+    std::vector<ClockOffset> sink_clocks;  ///< By Rig::get_sink_index.
     /// Unset if the whole recording belongs to this run.
     std::optional<RecordedPerformance> range;
     std::optional<ProcessUsage> usage;
@@ -108,14 +109,15 @@ class Benchmark {
   [[nodiscard]] Recording stop_cluster();
   [[nodiscard]] Recording leave_running_rig(const ClusterStatus& final_status);
   void write_evidence_files(const Recording& recording);
-  [[nodiscard]] ClockAccuracy compute_clock_accuracy(Duration error_bound) const;
+  [[nodiscard]] ClockAccuracy compute_clock_accuracy(
+      std::span<const ClockOffset> sink_clocks) const;
 
   const BenchmarkOptions options_;
   ProgressDisplay& progress_;
   const std::vector<Duration> clock_offsets_;  ///< Indexed by Rig::get_node_index.
   SupervisedCluster cluster_;
   /// These three are for a running rig. The consoles stop before the guard acts.
-  std::optional<SinkClockSampler> clock_sampler_;
+  std::deque<SinkClockSampler> clock_samplers_;
   std::optional<RigTracer> rig_tracer_;
   std::optional<StageGuard> stage_guard_;
   Workload workload_;

@@ -9,8 +9,8 @@ constexpr Duration kClockSampleInterval = 2s;
 
 }  // namespace
 
-SinkClockSampler::SinkClockSampler(const ClusterConfig& config)
-    : client_(MaintenanceClient::create_for_node(config, config.rig.get_first_sink())) {
+SinkClockSampler::SinkClockSampler(const ClusterConfig& config, NodeId sink)
+    : client_(MaintenanceClient::create_for_node(config, sink)) {
   unwrap_result(add_sample());
   thread_ = std::jthread([this](const std::stop_token& stop) {
     while (!wait_for_stop(stop, kClockSampleInterval)) {

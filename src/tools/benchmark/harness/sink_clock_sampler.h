@@ -7,12 +7,12 @@
 
 namespace cuelock {
 
-/// Compares this machine's CLOCK_MONOTONIC with the sink's, in which the frame log gives the start
+/// Compares this machine's CLOCK_MONOTONIC with a sink's, in which its frame log gives the start
 /// of each tick. A thread repeats that, because two machines drift by milliseconds per minute.
 class SinkClockSampler {
  public:
   /// Takes the first sample, or throws std::runtime_error. `config` must outlive the sampler.
-  explicit SinkClockSampler(const ClusterConfig& config);
+  SinkClockSampler(const ClusterConfig& config, NodeId sink);
 
   /// Stops the thread and takes the last sample, or throws std::runtime_error.
   [[nodiscard]] ClockOffset finish_sampling();

@@ -102,6 +102,7 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   };
   const auto check_displayed = [&](const DisplayedTick& displayed) {
     verifier.check_displayed_tick(displayed);
+    if (options.observe_displayed_tick) options.observe_displayed_tick(displayed);
     observe_tick(displayed.tick);
   };
   const auto result = config.rig.has_sink_pairs()

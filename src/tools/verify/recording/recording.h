@@ -18,6 +18,8 @@ struct VerifyOptions {
   std::optional<std::filesystem::path> stalls_file;
   /// If set, receives every tick in order. A tick's nominal start is `presented_at - lateness`.
   std::function<void(const ClosedTick&)> observe_tick;
+  /// If set, receives each tick of a rig with sink pairs just before `observe_tick`.
+  std::function<void(const DisplayedTick&)> observe_displayed_tick;
   /// If set, receives every logged request in log order, after the last tick.
   RequestObserver observe_request;
   /// Limits the report and the observers to the performance with this number.

@@ -1,0 +1,110 @@
+"""The operator's commands on a rig with a sink pair. Any blank tick fails a show."""
+
+import json
+import signal
+import subprocess
+import tarfile
+from collections import Counter
+
+import pytest
+
+from harness import faults
+from harness.background import start_cuelock
+from harness.cluster import BINARY, run_cuelock
+from harness.replacement import get_refusal, replace_node, wait_for_maintenance_port
+from harness.waiting import wait_until
+
+from .test_benchmarks import run_scenario
+from .test_restart_faults import count_starts
+from .test_stored_formats import ARCHIVES
+
+
+def wait_for_sink_down(cluster, sink):
+    """On every voter, because a command may ask any of them."""
+    index = cluster.sinks.index(sink)
+    for voter in cluster.voters:
+        cluster.wait_for_status(
+            lambda status: not status["sinks"][index]["reachable"], f"the loss of {sink}", voter
+        )
+
+
+def test_rolling_restart_includes_the_sinks(pair_show):
+    cluster = pair_show.cluster
+    start_counts = count_starts(cluster)
+    cluster.run_command("restart", "--all")
+    assert count_starts(cluster) - start_counts == Counter(list(cluster.nodes))
+    pair_show.check_promises()
+
+
+def test_drill_restarts_each_sink(pair_show):
+    cluster = pair_show.cluster
+    start_counts = count_starts(cluster)
+    # The other checks depend on this machine.
+    command = [BINARY, "preflight", "--drill", "--json", "--cluster", cluster.directory]
+    checks = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)["checks"]
+    assert {"name": "drill", "status": "passed", "findings": []} in checks
+    assert count_starts(cluster) - start_counts == Counter(cluster.sinks)
+    pair_show.check_promises()
+
+
+def test_mute_reaches_the_partner_of_a_paused_sink(pair_show):
+    show, cluster = pair_show, pair_show.cluster
+    with show.observe_partner("sink"), faults.pause_nodes(show, ["sink"]):
+        wait_for_sink_down(cluster, "sink")
+        for verb in ("mute", "restore"):
+            cluster.run_command(verb)
+            assert cluster.get_status()["muted"] == (verb == "mute")
+
+
+@pytest.mark.parametrize("unstarted_pair_show", [{"spare_count": 1}], indirect=True)
+def test_commands_work_while_the_first_sink_is_replaced(unstarted_pair_show, pair_show):
+    show, cluster = pair_show, pair_show.cluster
+    (spare,) = cluster.spares
+    show.start_nodes([spare])
+    wait_for_maintenance_port(cluster, spare)
+    show.end_nodes(["sink"])
+    wait_for_sink_down(cluster, "sink")
+    output = cluster.run_command("status").stdout
+    assert "sink (DOWN), sink-1 (arbiter)" in output and "ALARM sink_down" in output
+    assert "NOT REDUNDANT" in output
+    assert "sink cannot take over from sink-1" in get_refusal(cluster, "sink-1", spare)
+    replace_node(cluster, "sink", "--with", spare)
+    cluster.processes["sink"] = cluster.processes.pop(spare)
+    show.check_promises()
+
+
+@pytest.mark.parametrize("archive_path", ARCHIVES, ids=lambda path: path.name)
+def test_earlier_cluster_gains_a_second_sink(cluster_directory, monkeypatch, archive_path):
+    directory = cluster_directory
+    monkeypatch.setenv("CUELOCK_CLUSTER", str(directory))
+    run_cuelock("init", directory, "--surfaces", 1, "--voters", 1, "--assets", 1)
+    with tarfile.open(archive_path) as archive:
+        archive.extractall(directory)
+    with (directory / "cluster.toml").open("a") as cluster_file:
+        cluster_file.write('[nodes.sink-1]\nhost = "127.0.9.1"\nrack = "second"\n')
+
+    def has_both_sinks():
+        sinks = json.loads(run_cuelock("status", "--wait", "ready", "--json").stdout)["sinks"]
+        return [sink["member"] and not sink["blank_surfaces"] for sink in sinks] == [True, True]
+
+    play = ["cue", "play", "asset-0", "--surfaces", "all", "--json", "--request-id"]
+    with start_cuelock(directory.parent, "up", directory) as process:
+        wait_until(has_both_sinks, "the pictures of both sinks")
+        expected_reply = json.loads((directory / "reply.json").read_text())
+        assert json.loads(run_cuelock(*play, "first").stdout) == expected_reply
+        run_cuelock(*play, "second")
+        process.send_signal(signal.SIGINT)
+        assert process.wait() == 0
+    run_cuelock("verify", directory)
+    *earlier_cues, new_cue = run_cuelock("export", "cues", directory).stdout.splitlines()
+    assert earlier_cues == (directory / "cues.jsonl").read_text().splitlines()
+    assert json.loads(new_cue)["request_id"] == "second"
+    assert ",presented," in run_cuelock("export", "frames", directory, "--sink", "sink-1").stdout
+
+
+@pytest.mark.parametrize("scenario, trial_count", [("sink_kill", 2), ("rack_isolation", 3)])
+def test_benchmark_fails_each_sink(cluster_directory, scenario, trial_count):
+    figures = run_scenario(cluster_directory, scenario, "--sinks", 2, "--bursts", 1)
+    assert (figures["trials"], figures["unacked"]) == (trial_count, 0)
+    assert figures["exclusions"] - figures["spurious_exclusions"] >= 1
+    assert figures["logged_moves"] > 0 and figures["sink1_cpu_pct"] > 0
