@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "cli/commands.h"
 #include "client/cluster_client.h"
 #include "config/client_config.h"
@@ -22,6 +24,31 @@ struct RecoverArguments {
   bool force = false;
 };
 
+/// The leader keeps the last member of a pair however long that is silent, because it may still be
+/// presenting. Its partner then presents nothing.
+ExitStatus recover_with_leader(const ClusterClient& client, const Rig& rig, NodeId leader) {
+  const auto has_silent_member = [](const ClusterStatus& status) {
+    return std::ranges::any_of(
+        status.sinks, [](const SinkHealth& health) { return health.member && !health.reachable; });
+  };
+  if (const auto status = client.fetch_status(leader); !status || !has_silent_member(*status)) {
+    fmt::print("{} is the leader; no recovery is needed.\n", rig.get_node_name(leader));
+    return ExitStatus::kSuccess;
+  }
+  const auto recovered = client.force_recovery(leader).and_then([&] {
+    return client.wait_until(
+        [&](const ClusterStatus& status) {
+          return status.presenting && !has_silent_member(status);
+        },
+        kElectionTimeout);
+  });
+  if (!recovered)
+    return report_failure("recovery needs a running sink of each pair; " +
+                          recovered.error().message);
+  fmt::print("The sinks that do not answer are excluded, and their partners present.\n");
+  return ExitStatus::kSuccess;
+}
+
 Result<ExitStatus> run_recover(const RecoverArguments& arguments) {
   if (!arguments.force) return make_error("recover needs --force\n{}", kRisk);
   const auto config = load_client_config(arguments.directory);
@@ -35,8 +62,7 @@ Result<ExitStatus> run_recover(const RecoverArguments& arguments) {
     if (!status) {
       fmt::print("{}: {}\n", rig.get_node_name(voter), status.error().message);
     } else if (const auto leader = status->leader) {
-      fmt::print("{} is the leader; no recovery is needed.\n", rig.get_node_name(*leader));
-      return ExitStatus::kSuccess;
+      return recover_with_leader(client, rig, *leader);
     } else {
       reachable_voters.push_back(voter);
     }
@@ -68,9 +94,9 @@ Result<ExitStatus> run_recover(const RecoverArguments& arguments) {
 
 void add_recover_command(CLI::App& program) {
   auto arguments = std::make_shared<RecoverArguments>();
-  CLI::App& command =
-      add_command(program, "recover", "Force an election when lost voters cannot be restarted",
-                  [arguments] { return run_recover(*arguments); });
+  CLI::App& command = add_command(program, "recover",
+                                  "Continue without lost voters or sinks that cannot be restarted",
+                                  [arguments] { return run_recover(*arguments); });
   add_cluster_option(command, arguments->directory);
   command.add_flag("--force", arguments->force, "Accept the risk described below");
   command.footer(kRisk);

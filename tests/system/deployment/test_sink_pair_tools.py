@@ -5,12 +5,13 @@ import signal
 import subprocess
 import tarfile
 from collections import Counter
+from contextlib import closing
 
 import pytest
 
 from harness import faults
 from harness.background import start_cuelock
-from harness.cluster import BINARY, run_cuelock
+from harness.cluster import BINARY, Cluster, run_cuelock
 from harness.replacement import get_refusal, replace_node, wait_for_maintenance_port
 from harness.waiting import wait_until
 
@@ -71,6 +72,21 @@ def test_commands_work_while_the_first_sink_is_replaced(unstarted_pair_show, pai
     replace_node(cluster, "sink", "--with", spare)
     cluster.processes["sink"] = cluster.processes.pop(spare)
     show.check_promises()
+
+
+def test_recovery_lets_the_partner_of_a_lost_sole_member_present(cluster_directory):
+    with closing(Cluster(cluster_directory, 1, voter_count=3, sink_count=2)) as cluster:
+        cluster.start_nodes(cluster.nodes)
+        cluster.wait_for_redundancy()
+        assert "no recovery is needed" in cluster.run_command("recover", "--force").stdout
+        cluster.end_nodes(["sink-1"], signal.SIGKILL)
+        cluster.wait_for_status(lambda status: not status["sinks"][1]["member"], "the exclusion")
+        cluster.end_nodes(["sink"], signal.SIGKILL)
+        cluster.start_nodes(["sink-1"])
+        wait_for_sink_down(cluster, "sink")
+        assert not cluster.get_status("sink-1")["presenting"]
+        cluster.run_command("recover", "--force")
+        cluster.wait_for_status(lambda status: status["ready"], "readiness", "sink-1")
 
 
 @pytest.mark.parametrize("archive_path", ARCHIVES, ids=lambda path: path.name)

@@ -71,6 +71,8 @@ class MockVoter:
             **dict.fromkeys(["ready", "redundant", "muted"], False),
             "state": "leader",
             "healthy_voters": ["voter-0"],
+            "arbiter": "sink",
+            "sinks": [{"name": "sink", "reachable": True, "member": True, "presenting": True}],
             "show_frame": frame,
             "clock_error_ns": 50_000,
             "release_margin_ns": None,
