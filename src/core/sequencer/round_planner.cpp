@@ -31,9 +31,9 @@ bool has_current_report(NodeId sink, const RoundInputs& inputs) {
 /// The member has lost its marker, or the operator has declared it off air.
 bool is_lost(const SinkMember& member, const RoundInputs& inputs) {
   if (inputs.hosts.is_replaced(member.sink, member.id)) return true;
-  if (has_current_report(member.sink, inputs))
-    return get_member_report(member.sink, inputs).id != member.id;
-  return inputs.evidence.is_forced && is_suspect(member.sink, inputs);
+  if (inputs.evidence.is_forced && is_suspect(member.sink, inputs)) return true;
+  return has_current_report(member.sink, inputs) &&
+         get_member_report(member.sink, inputs).id != member.id;
 }
 
 bool is_lost(NodeId sink, const RoundInputs& inputs) {
