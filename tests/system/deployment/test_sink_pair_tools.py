@@ -3,7 +3,6 @@
 import json
 import signal
 import subprocess
-import tarfile
 from collections import Counter
 from contextlib import closing
 
@@ -17,7 +16,7 @@ from harness.waiting import wait_until
 
 from .test_benchmarks import run_scenario
 from .test_restart_faults import count_starts
-from .test_stored_formats import ARCHIVES
+from .test_stored_formats import ARCHIVES, extract_cluster
 
 
 def wait_for_sink_down(cluster, sink):
@@ -89,13 +88,19 @@ def test_recovery_lets_the_partner_of_a_lost_sole_member_present(cluster_directo
         cluster.wait_for_status(lambda status: status["ready"], "readiness", "sink-1")
 
 
+@pytest.mark.parametrize("has_markers", [False, True], ids=["rebooted", "restarted"])
 @pytest.mark.parametrize("archive_path", ARCHIVES, ids=lambda path: path.name)
-def test_earlier_cluster_gains_a_second_sink(cluster_directory, monkeypatch, archive_path):
+def test_earlier_cluster_gains_a_second_sink(
+    cluster_directory, monkeypatch, archive_path, has_markers
+):
     directory = cluster_directory
     monkeypatch.setenv("CUELOCK_CLUSTER", str(directory))
-    run_cuelock("init", directory, "--surfaces", 1, "--voters", 1, "--assets", 1)
-    with tarfile.open(archive_path) as archive:
-        archive.extractall(directory)
+    extract_cluster(archive_path, directory)
+    if has_markers:
+        with start_cuelock(directory.parent, "up", directory) as process:
+            run_cuelock("status", "--wait", "ready")
+            process.send_signal(signal.SIGINT)
+            assert process.wait() == 0
     with (directory / "cluster.toml").open("a") as cluster_file:
         cluster_file.write('[nodes.sink-1]\nhost = "127.0.9.1"\nrack = "second"\n')
 

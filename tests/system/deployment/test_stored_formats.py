@@ -3,6 +3,7 @@
 import json
 import signal
 import tarfile
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -15,16 +16,24 @@ FIXTURES = Path(__file__).parents[1] / "fixtures"
 ARCHIVES = sorted(FIXTURES.glob("*.tar.xz"))
 
 
+def extract_cluster(archive_path, directory):
+    # An archive has neither secrets nor media. The sample media is the same in every version.
+    run_cuelock("init", directory, "--surfaces", 1, "--voters", 1, "--assets", 1)
+    with tarfile.open(archive_path) as archive:
+        archive.extractall(directory)
+    # Another test of this worker may have run the same cluster id.
+    cluster_id = tomllib.loads((directory / "cluster.toml").read_text())["cluster_id"]
+    for path in Path("/dev/shm").glob(f"cuelock-*-{cluster_id}*"):
+        path.unlink()
+
+
 @pytest.mark.parametrize("archive_path", ARCHIVES, ids=lambda path: path.name)
 def test_earlier_cluster_directory_opens_and_continues(
     cluster_directory, monkeypatch, archive_path
 ):
-    # An archive has neither secrets nor media. The sample media is the same in every version.
     directory = cluster_directory
     monkeypatch.setenv("CUELOCK_CLUSTER", str(directory))
-    run_cuelock("init", directory, "--surfaces", 1, "--voters", 1, "--assets", 1)
-    with tarfile.open(archive_path) as archive:
-        archive.extractall(directory)
+    extract_cluster(archive_path, directory)
     expected_cues = (directory / "cues.jsonl").read_text()
     assert run_cuelock("export", "cues", directory).stdout == expected_cues
     expected_frames = add_sink_column((directory / "frames.csv").read_text())
