@@ -52,6 +52,8 @@ struct NetworkModel {
   std::int64_t jitter_us = 0;
   double packet_us = 0;
   double loss_percent = 0;
+  /// A further delay between the first addresses of nodes.
+  std::int64_t lag_us = 0;
 };
 
 struct Packet {
@@ -74,6 +76,12 @@ struct DeliverySchedule {
 
 Duration convert_microseconds(double microseconds) {
   return std::chrono::round<Duration>(std::chrono::duration<double, std::micro>(microseconds));
+}
+
+/// Clients have addresses in 127.0.0.0/16.
+bool is_first_node_address(in_addr_t address) {
+  const std::uint32_t host = ntohl(address) % kHostCount;
+  return host >= kNetworkBit && (host & kNetworkBit) == 0;
 }
 
 class NetworkEmulator {
@@ -136,7 +144,9 @@ class NetworkEmulator {
       auto& arrival_time = arrival_times[{header.saddr, header.daddr}];
       const auto jitter =
           convert_microseconds(static_cast<double>(model_.jitter_us) * jitter_factor(generator));
-      arrival_time = std::max(arrival_time, *sent_time + (model_.delay_us * 1us) + jitter);
+      const bool lags = is_first_node_address(header.saddr) && is_first_node_address(header.daddr);
+      const auto delay = (model_.delay_us + (lags ? model_.lag_us : 0)) * 1us;
+      arrival_time = std::max(arrival_time, *sent_time + delay + jitter);
       auto& schedule = schedules_[ntohl(header.daddr) % kDeviceQueueCount];
       const std::scoped_lock lock(schedule.mutex);
       const auto entry = schedule.packets.emplace(arrival_time, std::move(packet));
@@ -190,6 +200,7 @@ int run_emulator(int argument_count, char** arguments) {
   program.add_option("JITTER_US", model.jitter_us)->required()->check(CLI::Range(0, 1'000'000));
   program.add_option("PACKET_US", model.packet_us)->required()->check(CLI::Range(0, 10'000));
   program.add_option("LOSS_PERCENT", model.loss_percent)->required()->check(CLI::Range(0, 100));
+  program.add_option("LAG_US", model.lag_us)->check(CLI::Range(0, 1'000'000));
   CLI11_PARSE(program, argument_count, arguments);
 
   const TerminationSignal termination;

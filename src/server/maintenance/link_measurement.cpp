@@ -178,7 +178,8 @@ LoadedLinks measure_loaded_links(const LocalEndpoint& endpoint, const HostTable&
   set_thread_priority(Priority::kNormal);
   const auto round_trips = prober.wait_for_replies();
 
-  LoadedLinks links{.fan_out = std::ssize(targets.front())};
+  // The promises need 20 us per message, so a second copy does not raise the limit.
+  LoadedLinks links{.fan_out = std::ranges::count(targets.front(), 0U, &ProbeTarget::network)};
   const std::size_t target_count = targets.front().size() + targets.back().size();
   std::vector<Duration> samples;
   for (std::size_t target = 0; target < target_count; ++target) {

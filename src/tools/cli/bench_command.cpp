@@ -230,8 +230,8 @@ void add_bench_command(CLI::App& program) {
           ->type_name("DIR")
           ->check(CLI::ExistingDirectory.description(""));
   for (const char* name :
-       {"--surfaces", "--voters", "--sinks", "--frame-rate", "--lead-frames", "--decode-us",
-        "--render-window-us", "--clock-offsets", "--media-bytes", "--media-in"}) {
+       {"--surfaces", "--voters", "--sinks", "--networks", "--frame-rate", "--lead-frames",
+        "--decode-us", "--render-window-us", "--clock-offsets", "--media-bytes", "--media-in"}) {
     rig_option->excludes(name);
   }
   add_json_flag(command, arguments->json);
