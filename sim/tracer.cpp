@@ -138,6 +138,10 @@ std::string format_message(const ReadmissionReport& report) {
                      report.is_admitted);
 }
 
+std::string format_message(const LinkReport& report) {
+  return fmt::format("LinkReport heard={}", report.heard_nodes.size());
+}
+
 std::string format_message(const NetworkReport& report) {
   return fmt::format("NetworkReport network={}", report.network);
 }

@@ -1,4 +1,4 @@
-# Open: `redundant` ignores the links that only a new leader needs
+# `redundant` ignored the links that only a new leader needs
 
 **Found by** an independent model tester of the core. The last release has it too.
 
@@ -7,6 +7,11 @@ after the leader's crash every cue was refused. Preflight tests those links.
 
 **Cause.** A voter's health is what the leader sees of it. Followers exchange no regular messages.
 
-**Expected failure.** `KnownBugFollowerLinksTest`, for the link between the followers.
+**Fix.** Every voter and sink sends the others a `LinkReport` every 100 ms, with the nodes whose reports it receives. A link has failed if its receiver
+misses, for 8 intervals, a node that another one hears. `redundant` requires that, without any one voter, some voter has two-way links to a majority, and
+through that majority to each sink. So one cut link among 5 voters raises `link_down`, but the rig stays redundant. It costs a sink 100 datagrams a second.
 
-A fix needs probes between the followers, and their results in the replies to the leader. No fix was tried.
+**Rejected.** Probes inside `Voter`, with results in the replies to the leader: the status of each node would depend on the leader's links, and
+monitoring would become part of consensus. The reports are in the daemon, so the simulator's status still ignores these links.
+
+**Tests.** `LinkMonitorTest` and `test_follower_links.py` replace the expected failure in the simulator.

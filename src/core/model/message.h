@@ -454,7 +454,13 @@ struct ClockReply {
   ClockSource source;
 };
 
-// Networks: any node to the voters and the sinks. The daemon sends and consumes this one.
+// Monitoring: to the voters and the sinks. The daemon sends and consumes these.
+
+/// From a voter or a sink.
+struct LinkReport {
+  /// The sender, and the nodes whose reports it has received recently.
+  std::vector<NodeId> heard_nodes;
+};
 
 /// What one node does not receive on one of two networks.
 struct NetworkReport {
@@ -471,6 +477,7 @@ using Message =
                  FenceUpdate, RecordRequest, ClockProbe, ClockReply, Snapshot, MediaReport,
                  TimecodeReport, OutputReport, SinkCommand, SinkCommandReply, RegisterUpdate,
                  RetryQuery, RetryReport, LevelCopy, LevelCopyReply, ReadmissionQuery,
-                 ReadmissionReport, MemberUpdate, SinkProbe, SinkObservation, NetworkReport>;
+                 ReadmissionReport, MemberUpdate, SinkProbe, SinkObservation, NetworkReport,
+                 LinkReport>;
 
 }  // namespace cuelock

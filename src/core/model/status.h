@@ -103,6 +103,12 @@ struct DatagramCount {
   std::int64_t sent_count = 0;
 };
 
+struct DirectedLink {
+  NodeId sender;
+  NodeId receiver;
+  auto operator<=>(const DirectedLink&) const = default;
+};
+
 struct NetworkStatus {
   /// The datagrams that this node has received on the network, including second copies.
   std::int64_t received_count = 0;
@@ -161,6 +167,8 @@ struct ClusterStatus {
   std::optional<NodeId> arbiter;
   /// Set by the daemon: one element, or two if any host has a second address.
   std::vector<NetworkStatus> networks;
+  /// Set by the daemon: among the healthy voters and the sinks, on every network.
+  std::vector<DirectedLink> failed_links;
 
   /// Whether `sink`, of a pair, works and presented `required` on its last tick.
   [[nodiscard]] bool is_presenting(NodeId sink, const SurfaceSet& required = {}) const;

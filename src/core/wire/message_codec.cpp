@@ -50,6 +50,7 @@ CUELOCK_SCHEMA(RetryReport, answered_indexes, query_sender, query, answer_ages, 
                show_index)
 CUELOCK_SCHEMA(ReadmissionQuery, position)
 CUELOCK_SCHEMA(ReadmissionReport, query_sender, is_readmitted, is_admitted)
+CUELOCK_SCHEMA(LinkReport, heard_nodes)
 CUELOCK_SCHEMA(NetworkReport, network, silent_peers, hears_other_peers)
 CUELOCK_SCHEMA(LevelCopy, moves, sequence)
 CUELOCK_SCHEMA(LevelCopyReply, copy_sender, sequence)

@@ -124,6 +124,16 @@ void add_media_alarms(const ClusterStatus& status, const Rig& rig, std::vector<A
             "intact copy: stage the version again.");
 }
 
+void add_link_alarm(const ClusterStatus& status, const Rig& rig, std::vector<Alarm>& alarms) {
+  std::vector<std::string> links;
+  for (const auto& [sender, receiver] : status.failed_links)
+    links.push_back(rig.get_node_name(sender) + " to " + rig.get_node_name(receiver));
+  if (links.empty()) return;
+  alarms.push_back({"link_down", fmt::format("No datagram passes from {}. Check the switches and "
+                                             "firewalls between these hosts.",
+                                             fmt::join(links, ", from "))});
+}
+
 void add_network_alarms(const ClusterStatus& status, const Rig& rig, std::vector<Alarm>& alarms) {
   for (std::size_t index = 0; index < status.networks.size(); ++index) {
     const auto& nodes = status.networks[index].down_nodes;
@@ -290,6 +300,7 @@ std::vector<Alarm> list_alarms(const ClusterStatus& status, NodeId node, const R
                                   "cannot run. Check the sink's process and network link.",
                                   rig.get_node_name(node))});
   }
+  add_link_alarm(status, rig, alarms);
   add_network_alarms(status, rig, alarms);
   std::ranges::move(list_pair_alarms(status, node, rig), std::back_inserter(alarms));
   if (status.feed_stalled) {

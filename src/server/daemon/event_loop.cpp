@@ -73,9 +73,8 @@ void EventLoop::run_steps(Node& node, const std::function<void()>& poll_node) {
        running = !has_ended_ && follow_hosts() && wait_for_input()) {
     apply_trace_command(node);
     context_.wall_time = read_wall_time();
-    const bool needs_poll = messenger_.receive_messages(tracer_ ? *tracer_ : node);
+    messenger_.receive_messages(tracer_ ? *tracer_ : node);
     end_activity(TraceEvent::kReceiving);
-    if (!needs_poll && !has_other_input_ && context_.now < context_.wake_time) continue;
     for (std::size_t network = 0; network < kMaxNetworkCount; ++network) {
       if (has_probe_error_.at(network)) messenger_.receive_probe_error(node, network);
     }
@@ -166,7 +165,6 @@ bool EventLoop::wait_for_input() {
   }
   if (descriptors[0].revents != 0) notifier_.consume_notifications();
   has_probe_error_ = {descriptors[2].revents != 0, descriptors[3].revents != 0};
-  has_other_input_ = descriptors[0].revents != 0 || has_probe_error_[0] || has_probe_error_[1];
   return descriptors[1].revents == 0 && !maintenance_.is_restart_requested();
 }
 

@@ -23,9 +23,8 @@ class EventLoop {
   [[nodiscard]] MaintenanceServer& get_maintenance() { return maintenance_; }
   /// Null unless `run_steps` is running with tracing enabled.
   [[nodiscard]] Tracer* get_tracer() { return tracer_.get(); }
-  [[nodiscard]] ClusterStatus add_datagram_counts(ClusterStatus status) const {
-    status.datagram_counts = messenger_.get_datagram_counts();
-    status.networks = messenger_.get_network_monitor().get_status();
+  [[nodiscard]] ClusterStatus add_traffic_status(ClusterStatus status) const {
+    messenger_.describe_traffic(status);
     return status;
   }
   /// A function with which any thread causes another step.
@@ -61,8 +60,6 @@ class EventLoop {
   std::unique_ptr<Tracer> tracer_;
   Notifier notifier_;
   std::array<bool, kMaxNetworkCount> has_probe_error_{};
-  /// The last wait was ended by something other than a datagram.
-  bool has_other_input_ = true;
   bool has_ended_ = false;
   rusage thread_usage_{};  ///< At the end of the previous step.
   std::int64_t host_revision_ = 0;

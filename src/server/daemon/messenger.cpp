@@ -57,6 +57,12 @@ void Messenger::set_addresses(NodeId node, const HostAddresses& addresses) {
   network_monitor_.set_network_count(node, addresses.size());
 }
 
+void Messenger::describe_traffic(ClusterStatus& status) const {
+  status.datagram_counts = datagram_counts_;
+  status.networks = network_monitor_.get_status();
+  link_monitor_.describe_links(status);
+}
+
 void Messenger::receive_probe_error(Node& node, std::size_t network) {
   const auto refused = probe_socket_.find_socket(network)->take_refused_address();
   if (!refused) return;
@@ -69,15 +75,13 @@ void Messenger::receive_probe_error(Node& node, std::size_t network) {
   }
 }
 
-bool Messenger::receive_messages(Node& node) {
-  first_copy_count_ = second_copy_count_ = 0;
+void Messenger::receive_messages(Node& node) {
   const auto deadline = read_monotonic_clock() + kMaxReceiveDuration;
   for (bool more = true; more;) {
     context_.now = std::min(read_monotonic_clock(), deadline);
     more = receive_datagrams(node, Delivery::kDeferred, deadline);
     more = receive_datagrams(node, Delivery::kUrgent, deadline) || more;
   }
-  return first_copy_count_ > 0 || second_copy_count_ == 0;
 }
 
 bool Messenger::receive_datagrams(Node& node, Delivery delivery, LocalTime deadline) {
@@ -93,7 +97,6 @@ void Messenger::handle_datagram(Node& node, std::string_view datagram, LocalTime
   using enum SecureChannel::Disposition;
   const auto [disposition, sender, incarnation, bytes] = channel_.open_datagram(datagram);
   if (disposition != kUnauthenticated) network_monitor_.count_arrival(sender, network);
-  ++(disposition == kDuplicate ? second_copy_count_ : first_copy_count_);
   if (disposition == kDuplicate) return;
   const auto message = disposition == kMessage ? decode_message(bytes) : std::nullopt;
   ++datagram_counts_[message ? message->index() : kOtherMessageType].received_count;
@@ -102,6 +105,8 @@ void Messenger::handle_datagram(Node& node, std::string_view datagram, LocalTime
       if (!message) break;
       if (const auto* report = std::get_if<NetworkReport>(&*message)) {
         network_monitor_.receive_report(sender, *report);
+      } else if (const auto* link_report = std::get_if<LinkReport>(&*message)) {
+        link_monitor_.receive_report(sender, *link_report);
       } else {
         node.receive_message({sender, incarnation, arrival, delivery}, *message);
       }
@@ -131,6 +136,7 @@ void Messenger::handle_datagram(Node& node, std::string_view datagram, LocalTime
 
 void Messenger::send_messages() {
   network_monitor_.poll();
+  link_monitor_.poll();
   if (context_.outbox.empty()) return;
   std::vector<Route*> routes;
   const Message* previous = nullptr;

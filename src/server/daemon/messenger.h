@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "daemon/link_monitor.h"
 #include "daemon/network_monitor.h"
 #include "runtime/redundant_socket.h"
 #include "wire/secure_channel.h"
@@ -24,8 +25,7 @@ class Messenger {
             std::span<const HostAddresses> addresses, FallbackHandler fallback = {});
 
   /// Delivers the waiting messages, and sets `context.now` to a time before which no other arrived.
-  /// Returns false if it has read only second copies, after which the node needs no poll.
-  bool receive_messages(Node& node);
+  void receive_messages(Node& node);
   /// Empties the outbox: sends the urgent messages and queues the deferred ones.
   void send_messages();
   /// Sends a few of the queued messages. Returns whether any remain.
@@ -48,7 +48,8 @@ class Messenger {
   [[nodiscard]] int get_descriptor(std::size_t network) const {
     return socket_.get_descriptor(network);
   }
-  [[nodiscard]] const NetworkMonitor& get_network_monitor() const { return network_monitor_; }
+  /// Adds the datagram counts and the state of the networks and the links.
+  void describe_traffic(ClusterStatus& status) const;
   /// Indexed like `list_message_types`.
   [[nodiscard]] const std::vector<DatagramCount>& get_datagram_counts() const {
     return datagram_counts_;
@@ -89,14 +90,12 @@ class Messenger {
   RedundantSocket probe_socket_;  ///< It has networks only on a voter.
   SecureChannel channel_;
   NetworkMonitor network_monitor_;
+  LinkMonitor link_monitor_{context_};
   FallbackHandler fallback_;
 
   std::deque<Route*> deferred_routes_;
   std::string send_buffer_;
   std::vector<DatagramCount> datagram_counts_;
-  /// In this call of `receive_messages`.
-  std::int64_t first_copy_count_ = 0;
-  std::int64_t second_copy_count_ = 0;
   LocalTime next_warning_time_ = kDistantPast;
 };
 

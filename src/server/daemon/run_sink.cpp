@@ -84,7 +84,7 @@ void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& lo
     if (sink.needs_restart() || needs_stored_log) loop.end_incarnation();
     log_misses(sink.take_new_misses(), config.rig);
     hub.deliver_replies(sink.take_replies());
-    if (input.status_requested) hub.deliver_status(loop.add_datagram_counts(sink.get_status()));
+    if (input.status_requested) hub.deliver_status(loop.add_traffic_status(sink.get_status()));
   });
   if (disk.has_read_timed_out()) return;
   // With its whole log, a restarted sink can serve players while no voter runs.

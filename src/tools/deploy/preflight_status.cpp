@@ -10,7 +10,8 @@ namespace {
 /// The alarms that stop no cue and hide none. They fail only a rig that is not redundant.
 constexpr auto kAdvisoryAlarms = std::to_array<std::string_view>(
     {"voter_unhealthy", "no_standby", "content_differs", "media_damaged", "frame_log_failing",
-     "cue_log_failing", "go_refused", "sink_down", "sink_excluded", "sink_lacks_surfaces"});
+     "cue_log_failing", "go_refused", "link_down", "sink_down", "sink_excluded",
+     "sink_lacks_surfaces"});
 constexpr auto kOutageAlarms =
     std::to_array<std::string_view>({"no_quorum", "sink_unreachable", "sink_not_presenting",
                                      "surface_dark", "media_missing", "network_down"});
