@@ -119,3 +119,26 @@ def test_web_console_continues_on_the_second_network(cluster):
             page.press_keys(Keys.SPACE)
             page.wait_for_text("#feedback", "GO 1: frame")
         assert page.list_errors() == []
+
+
+def test_media_is_pushed_and_repaired_without_the_first_network(cluster, tmp_path):
+    player = cluster.players[0]
+    damaged_path = cluster.get_media_directory(player) / "asset-1.media"
+    intact_content = damaged_path.read_bytes()
+    damaged_path.unlink()
+    source_directory = tmp_path / "clips"
+    source_directory.mkdir()
+    (source_directory / "intro.mov").write_bytes(b"intro" * 1000)
+    (source_directory / "assets.csv").write_text("file,frames,fps\nintro.mov,60,60\n")
+    cluster.client_network = 2
+    with cluster.fail_network(1):
+        cluster.start_nodes([*cluster.nodes, *cluster.spares])
+        cluster.wait_for_redundancy()
+        wait_until(
+            lambda: damaged_path.exists() and damaged_path.read_bytes() == intact_content,
+            "the repair",
+        )
+        cluster.run_command("media", "push", source_directory)
+    for name in cluster.players:
+        (path,) = cluster.get_media_directory(name).glob("versions/*/intro.media")
+        assert path.read_bytes() == b"intro" * 1000
