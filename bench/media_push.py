@@ -327,15 +327,15 @@ def measure_baseline(rig: Rig, source: Path, copy_s: float) -> dict[str, Any]:
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="scripts/bench media_push", description=__doc__)
-    parser.add_argument("--surfaces", type=int, default=48, help="at least 4")
+    parser.add_argument("--surfaces", type=int, default=48, help="with two players each")
     parser.add_argument("--megabytes", type=int, default=100, help="the size of the update")
     parser.add_argument("--link-mbit", type=int, default=40, help="the rate of each link")
     parser.add_argument("--rsync-hosts", type=int, default=4, help="the receivers of rsync")
     parser.add_argument("--phases", nargs="+", choices=PHASES, default=PHASES)
     parser.add_argument("--directory", help="needs room for one update per player")
     options = parser.parse_args()
-    if options.surfaces <= KILLED_COUNT:
-        parser.error(f"--surfaces is {options.surfaces}; it must exceed {KILLED_COUNT}")
+    if "faults" in options.phases and options.surfaces <= KILLED_COUNT:
+        parser.error(f"--surfaces is {options.surfaces}; faults needs over {KILLED_COUNT}")
     return options
 
 

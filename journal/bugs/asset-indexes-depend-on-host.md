@@ -23,7 +23,7 @@ the size of snapshots; playback now drops them from its state.
 **Cost.** New fields of cue log 4: up to 5 bytes per asset in an activation and in the first and last part of a load, and per
 `play` of a staged asset. Under an activation that 0.1.0 logged, a voter without that manifest refuses every staged name.
 
-**Open part.** A host that missed a version still computes other indexes, so its version may be refused. A load or an
+**Open part.** [`media push`](../media-push.md) allocates the indexes once. With `media stage`, a host that missed a version still computes other indexes, so its version may be refused. A load or an
 activation that 0.1.0 logged has no hashes, and the leader has no manifests from which to restore them. Until each is
 repeated, only the receiving voter protects the active version, and nothing protects the show's assets that it lacks.
 

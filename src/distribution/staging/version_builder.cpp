@@ -190,8 +190,9 @@ BuiltVersion VersionBuilder::build_version(const MediaProgressHandler& report_pr
   Manifest& manifest = built.record.manifest;
   auto& files = built.record.files;
   files.resize(manifest.assets.size());
-  const TemporaryDirectory temporary(config_.directory);
-  const ChunkTableWriter table(manifest, temporary.get_path() / kChunkTableFileName);
+  // Only its hash is needed. The file is unlinked at once, so an interruption leaves nothing.
+  const ChunkTableWriter table(
+      manifest, TemporaryDirectory(config_.directory).get_path() / kChunkTableFileName);
   const auto known_files = read_known_files();
   std::map<AssetId, const Content*> unhashed;
   std::uint64_t total_bytes = 0;

@@ -51,6 +51,10 @@ void Connection::receive_bytes(std::span<char> bytes) {
 
 void Connection::receive_bulk(std::span<char> bytes) {
   window_.update_window(socket_.get(), bytes.size());
+  // Otherwise each packet would wake this thread.
+  set_socket_option(socket_.get(), SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(bytes.size()));
+  wait_for_events(POLLIN);
+  set_socket_option(socket_.get(), SOL_SOCKET, SO_RCVLOWAT, 1);
   receive_bytes(bytes);
 }
 

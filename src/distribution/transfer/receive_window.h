@@ -24,7 +24,7 @@ class ReceiveWindow {
   std::int64_t arrived_bytes_ = 0;
   std::optional<LocalTime> update_time_;
   Duration min_round_trip_ = Duration::max();
-  /// In bytes. It only grows, because the kernel delays acknowledgements while a window shrinks.
+  /// In bytes. It only grows, because an idle source says nothing about the link.
   std::int64_t window_ = 0;
 };
 

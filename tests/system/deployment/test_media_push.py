@@ -5,6 +5,7 @@ import random
 import shutil
 import signal
 import subprocess
+from contextlib import closing
 
 import pytest
 
@@ -12,6 +13,7 @@ from checker.playback import hash_staged_frames
 from harness import faults, media, namespace
 from harness.cluster import BINARY, Cluster, run_cuelock
 from harness.operator_commands import run_request
+from harness.two_networks import BridgedCluster
 from harness.waiting import wait_until
 
 PIECE_BYTES = 256 * 1024
@@ -139,6 +141,16 @@ def test_hosts_that_were_off_or_full_catch_up(rig):
     wait_until(lambda: all(path.exists() for path in expected_paths), "the spare and the voter")
     initial_content = (cluster.get_media_directory(full_player) / "asset-3.media").read_bytes()
     rig.assert_content(version, {"song": contents["song.mov"], "asset-3": initial_content})
+
+
+def test_push_uses_the_second_network_while_the_first_is_down(cluster_directory):
+    with closing(BridgedCluster(cluster_directory, 1, voter_count=1)) as cluster:
+        rig, content = Rig(cluster), make_content(1)
+        rig.start_nodes()
+        with cluster.fail_network(1):
+            result = rig.push_files({"song.mov": content})
+        assert get_host_values(result, "state") == dict.fromkeys(rig.names, "complete")
+        rig.assert_content(result["version"], {"song": content})
 
 
 def test_push_under_load_survives_the_loss_of_its_first_recipient(unstarted_show):

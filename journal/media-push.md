@@ -1,0 +1,65 @@
+# Pushing media to the rig
+
+**Problem.** Counted from the manual, replacing three clips on 102 hosts took about 305 commands. Staging three clips dropped all others,
+each host needed the source beside the installed copy, and each host allocated its own asset indexes. The target: 96 players have a 2 GB
+update within twice the time of one copy, while cues stay on time. [Media transfer](../docs/internals/media-transfer.md) describes the
+result, and [the results page](../docs/results/media-push.md) has the figures.
+
+## Topology
+
+Only the first and the last were run; the other times are counted. T is the time of one copy, and t that of one piece.
+
+| Option | Time for N hosts | Judgement |
+| --- | --- | --- |
+| The operator sends to each host, as with rsync | N × T | Measured: 3.88 T for 4 hosts. |
+| Binary tree | 2 T + t × log N | Each inner host sends two copies, which uses the whole allowance. |
+| Swarm with rarest-first | About T | Needs bitmaps and choking, and has several flows into each switch port. It spares fast hosts the pace of a slow one, but the command waits for the slowest anyway. |
+| Multicast | T | Needs IGMP snooping, and its own repair and congestion control. |
+| Chain | T + N × t | Chosen. One flow in and one out per host. |
+
+With the existing extents of 1 MiB, 96 hops would cost 100 MB of link time; with 256 KiB they cost 25 MB, or 1.3% of 2 GB.
+
+The operator assigns the sources, because it already hears from every host. The rule has no state but an order and the failed links. A host
+that has not answered yet counts as a source: otherwise the early ones would all choose the operator.
+
+## Who allocates
+
+The leader has no media, so it cannot compute a version id, and a log entry would have changed the cue log for something that has no frame.
+The operator's machine allocates, under a reservation at a majority of the voters. A plain compare-and-set at the end was the first idea:
+a loser's record on a minority then has the same number as the winner's, and the next push cannot tell them apart. Reserving first fixes that.
+
+## Hashes
+
+Replacing XXH3 in the chunk table would have changed every version id, and put SHA-256 (1.0 GB/s a core here) on the frame thread. So manifests
+are unchanged, and SHA-256 is a layer for transfers. Its cost is that the first push hashes the existing files once. Repair has only the chunk
+table, so it now uses the sealed stream of the maintenance port; that deleted its own handshake. Both stay on the blocking socket wrapper:
+the maintenance port must still answer `restart` and `preflight` of the previous release, which rules out TLS there.
+
+## Background priority was not enough
+
+The first version had low CPU, I/O and socket priorities, and disturbed the show. 8 players, 50 MB, links of 100 Mbit/s, 20 cues/s; the
+control runs had no takeover and no blank.
+
+| Change | Push (one copy: 4.3 s) | Takeovers | Blank ticks | Acknowledgement, p99 |
+| --- | --- | --- | --- | --- |
+| Priorities only (BBR), 6 runs | 5.4 to 5.8 s | 26 to 34 | 1 to 4 | 24 to 30 ms |
+| Receive window of the current rate × (round trip + 1 ms), 2 runs | 6.8, 7.9 s | 0 | 0 | 3.3, 3.6 ms |
+| The window never shrinks | 7.8 s | 0 | 0 | 3.9 ms |
+| Acknowledgements at normal priority | 5.7 s | 0 | 0 | 3.5 ms |
+
+The disk was the first suspect, but tmpfs gave the same figures. The queue is at the switch port in front of the receiver, which no priority
+on a host reaches. The lost throughput was first blamed on delayed acknowledgements after a shrinking window; the third row shows that this
+was wrong. The acknowledgements waited behind the host's own upload. A host whose queue has neither priorities nor fair queueing will still
+lose that third.
+
+## 96 players
+
+The first run, 100 MB at 40 Mbit/s, took 2.88 T with the four cores 90% busy. A receiver woke for each packet, so it now waits for a whole
+piece (`SO_RCVLOWAT`). That change was not timed by itself: the rows at 40 Mbit/s on the results page precede it, and the others follow it.
+At 15 Mbit/s the push took 1.86 T, but the show still had 157 takeovers and 20 blank ticks. The cause is not established. It needs 96 hosts
+with their own cores.
+
+## What is not measured
+
+All hosts shared four cores and one disk with other work, and 96 copies of 2 GB did not fit. So the size and the host count were measured
+separately. Nothing was run on separate machines or a real switch.
