@@ -66,8 +66,8 @@ class Benchmark {
   void reconnect_consoles() { reconnect_consoles(get_rig().list_nodes(Role::kVoter)); }
   void reconnect_consoles(const std::vector<NodeId>& voters);
   /// The same with two voters per console, which Submission::has_copy requires.
-  void reconnect_consoles_redundantly() {
-    load_generator_.open_redundant_connections(options_.burst_size);
+  void reconnect_consoles_redundantly(std::optional<std::size_t> request_count = {}) {
+    load_generator_.open_redundant_connections(request_count.value_or(options_.burst_size));
     wait_for_replies();
   }
 

@@ -51,6 +51,13 @@ std::vector<FaultTarget> list_rack_targets(const ClusterConfig& config,
   return targets;
 }
 
+/// Each connection fetches a status. Hundreds at once would starve players that share the cores.
+void connect_consoles(Benchmark& benchmark) {
+  constexpr std::size_t kConnectionsPerConsole = 4;
+  benchmark.reconnect_consoles_redundantly(kConnectionsPerConsole *
+                                           benchmark.get_options().console_count);
+}
+
 /// A cue stream, and from `burst_offset` on one burst per second. Each goes to two voters.
 std::vector<Submission> plan_show_traffic(Benchmark& benchmark, Duration duration,
                                           Duration burst_offset) {
@@ -131,7 +138,7 @@ class FaultTrials {
   void run_trial(std::size_t target_index, Duration phase) {
     const auto [role, nodes] = list_targets(cluster_.wait_until_healthy()).at(target_index);
     // A console whose only voter is silent would measure its own timeout.
-    benchmark_.reconnect_consoles_redundantly();
+    connect_consoles(benchmark_);
     const Duration duration = fault_.is_repeated || fault_.kind == FaultKind::kLoss
                                   ? kRepeatedFaultDuration
                                   : kSingleFaultDuration;
@@ -209,7 +216,7 @@ class FaultTrials {
 }  // namespace
 
 BenchmarkResult run_show_traffic(Benchmark& benchmark) {
-  benchmark.reconnect_consoles_redundantly();
+  connect_consoles(benchmark);
   FaderLoad faders(benchmark.get_config());
   const auto load = benchmark.start_submissions(
       plan_show_traffic(benchmark, benchmark.get_options().get_duration(), kLoadBeforeFault));
