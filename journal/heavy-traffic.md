@@ -56,6 +56,9 @@ all moved. A cue now takes the faders whose last logged level is oldest.
 only the sink's congestion rule explains: one sink cannot sustain its budget for 128 surfaces. What remains of the thread's time is sending to 64 players (a quarter), and decoding each
 cue four times (a tenth).
 
+With `--sinks 8`, every cue was on time in six runs, but the thread took 43 to 44% with OSC and 48 to 50% with HTTP. Of that, 23 to 25% is its load
+without faders, against 7 to 9% with one sink; that rise was not profiled.
+
 ## A surface that loses 70% of its packets
 
 The [bounded cue path](bounded-cue-path.md) had already fixed the other surfaces: 100% on time without a blank in six runs of `lossy_surface`, and in the simulator from 1 to
