@@ -55,7 +55,13 @@ Result<ExitStatus> run_report(const ReportArguments& arguments) {
   boost::json::array results;
   std::string text;
   bool has_all_passed = true;
+  std::int64_t next_number = arguments.performance.value_or(1);
   for (const auto& [performance, verification, html] : *pages) {
+    if (const auto first = std::exchange(next_number, performance.number + 1);
+        first < performance.number) {
+      print_error(fmt::format("warning: the frame logs of performances {} to {} are missing", first,
+                              performance.number - 1));
+    }
     const auto path = output_directory / fmt::format("performance-{}.html", performance.number);
     const std::string start_comment = format_start_comment(performance, config->cluster_id);
     preserve_other_page(path, start_comment);

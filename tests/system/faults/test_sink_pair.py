@@ -1,6 +1,7 @@
 """Faults of a sink pair. No show declares an outage, so any blank tick fails it."""
 
 import json
+import re
 import signal
 import time
 from contextlib import contextmanager
@@ -92,6 +93,25 @@ def test_rolling_restart_of_every_node(pair_show):
         cluster.wait_for_redundancy()
     show.check_promises()
     assert_each_sink_was_readmitted(show)
+
+
+def test_collect_and_report_with_and_without_the_main(pair_show):
+    show, cluster = pair_show, pair_show.cluster
+
+    def collect_report(name, expected_status):
+        directory = cluster.directory.with_name(name)
+        cluster.run_command("collect", directory, expected_status=expected_status)
+        run_cuelock("report", directory)
+        return (directory / "reports/performance-1.html").read_text()
+
+    with show.observe_partner("sink"), faults.kill_nodes(show, ["sink"]):
+        wait_for_exclusion(cluster, "sink")
+        show.workload.wait_for_acknowledgements()
+        assert "<td>sink<td>" in collect_report("without-main", expected_status=1)
+    cluster.wait_for_redundancy()
+    show.workload.wait_for_acknowledgements()
+    page = collect_report("complete", expected_status=0)
+    assert re.search(r"<td>sink<td>\d", page) and "Blank intervals (0)" in page
 
 
 def test_whole_rig_loses_power(pair_show):

@@ -199,6 +199,16 @@ TEST_F(RecordedPair, VerifiesAndExportsWhatTheDisplaysShowed) {
             "no sink is named \"voter-0\"");
 }
 
+TEST_F(RecordedPair, EndsWithTheFirstLogThatWasCopiedFromAPresentingSink) {
+  write_backup_log();
+  show.ticks.erase(show.ticks.upper_bound(134), show.ticks.end());
+  write_recording();
+  write_collection_file(config.directory, ShowFrame(133));
+  EXPECT_EQ(verify_recording(config).value().ticks.tick_count, 35);
+  write_collection_file(config.directory, ShowFrame(138));
+  EXPECT_EQ(verify_recording(config).value().ticks.tick_count, 40);
+}
+
 TEST_F(RecordedPair, OmitsTheTicksThatRotationRemovedFromEitherLog) {
   write_backup_log(2000);
   show.remove_records(105, 106, 0);

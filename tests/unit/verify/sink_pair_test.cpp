@@ -214,6 +214,22 @@ TEST_F(SinkPairTest, ReportsEachExclusionWithItsReadmission) {
                         "Exclusion        sink-1 in frame 135, not readmitted\n"));
 }
 
+TEST_F(SinkPairTest, MergesEachPairByItself) {
+  rig.sink_count = 4;
+  rig.surfaces[1].pair = 1;
+  DisplayMerger merger(rig);
+  merger.add_assertion(rig.get_sink(3), {kNextEpoch, ShowFrame(100)});
+  ClosedTick tick = ticks[100];
+  merger.add_tick({rig.get_sink(0), tick});
+  merger.add_tick({rig.get_sink(2), tick});
+  tick.sink_epoch = kNextEpoch;
+  tick.muted = true;
+  merger.add_tick({rig.get_sink(3), tick});
+  const DisplayedTick displayed = merger.take_tick().value();
+  EXPECT_THAT(displayed.sources, ElementsAre(rig.get_sink(0), rig.get_sink(3)));
+  EXPECT_EQ(displayed.muted_surfaces, rig.get_pair_surfaces(1));
+}
+
 TEST_F(SinkPairTest, TakesOnlyTheReleaseOfARoundAsReleasedAndNotItsKeptEntries) {
   append_released_cue("kept", 138, kLastTick + 1);
   const LogPosition kept{Term(1), LogIndex(11)};

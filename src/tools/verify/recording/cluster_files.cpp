@@ -1,5 +1,6 @@
 #include "verify/recording/cluster_files.h"
 
+#include "config/collection_file.h"
 #include "runtime/segment_directory.h"
 #include "storage/log_format.h"
 #include "verify/checks/log_checks.h"
@@ -106,6 +107,8 @@ Result<> read_sink_blocks(const ClusterConfig& config, NodeId sink,
 Result<> read_displayed_ticks(const ClusterConfig& config,
                               const std::function<void(const DisplayedTick&)>& handle_tick,
                               DamageList& damage) {
+  const auto copy_frame = read_collection_file(config.directory);
+  if (!copy_frame) return tl::unexpected(copy_frame.error());
   DisplayMerger merger(config.rig);
   std::deque<MergerInput> inputs;
   ShowFrame first_complete_tick(INT64_MIN);
@@ -121,6 +124,8 @@ Result<> read_displayed_ticks(const ClusterConfig& config,
     if (tick >= first_complete_tick) handle_tick(*displayed);
     for (MergerInput& input : inputs) {
       if (const auto result = input.read_past(tick, merger); !result) return result;
+      // `collect` copies one sink after another. This one was still presenting when its copy ended.
+      if (input.last_tick == tick && *copy_frame && tick + 1 >= **copy_frame) return {};
     }
   }
   return {};

@@ -28,7 +28,8 @@ namespace cuelock {
     const ClusterConfig& config, NodeId sink,
     const std::function<void(const FrameLogBlock&)>& handle_block, DamageList& damage);
 
-/// For a rig with sink pairs. It omits the ticks that rotation has removed from any sink's log.
+/// For a rig with sink pairs. It omits the ticks that any sink's log lacks because of rotation or
+/// because it was copied earlier.
 [[nodiscard]] Result<> read_displayed_ticks(
     const ClusterConfig& config, const std::function<void(const DisplayedTick&)>& handle_tick,
     DamageList& damage);
