@@ -48,10 +48,34 @@ void Verifier::check_tick(const ClosedTick& tick, std::int64_t dropped_count) {
   tick_checker_.check_tick(tick, dropped_count);
 }
 
-void Verifier::check_displayed_tick(const DisplayedTick& displayed) {
+void Verifier::check_displayed_tick(DisplayedTick displayed) {
   if (displayed.follows_outage) begin_sink_run(SinkMarker::kKept);
   track_tick(displayed.tick);
+  tick_checker_.advance_release(displayed.tick.release_index);
+  blank_abandoned_pairs(displayed);
   tick_checker_.check_tick(displayed.tick, displayed.dropped_count, &displayed);
+}
+
+void Verifier::blank_abandoned_pairs(DisplayedTick& displayed) {
+  const Rig& rig = evidence_.rig;
+  const auto& rounds = interpreter_.get_sink_rounds();
+  for (; scanned_round_count_ < rounds.size(); ++scanned_round_count_) {
+    const SinkRound& round = rounds[scanned_round_count_].round;
+    for (std::size_t pair = 0; pair < round.epochs.size(); ++pair) {
+      if (std::ranges::none_of(round.members, [&](const SinkMember& member) {
+            return rig.get_pair(member.sink) == pair;
+          }))
+        abandoned_epochs_[pair] = round.epochs[pair];
+    }
+  }
+  for (SinkTick& output : displayed.outputs) {
+    if (output.tick.sink_epoch >= abandoned_epochs_[rig.get_pair(output.sink)]) continue;
+    output.is_current = false;
+    std::erase_if(displayed.tick.records, [&](const ClassifiedRecord& classified) {
+      return displayed.sources[rig.get_surface(classified.player).value] == output.sink;
+    });
+    std::ranges::replace(displayed.sources, output.sink, std::optional<NodeId>());
+  }
 }
 
 void Verifier::track_tick(const ClosedTick& tick) {

@@ -31,13 +31,15 @@ class Verifier {
   /// The recorder dropped the `dropped_count` ticks before `tick`.
   void check_tick(const ClosedTick& tick, std::int64_t dropped_count = 0);
   /// Replaces the two functions above in a rig with sink pairs.
-  void check_displayed_tick(const DisplayedTick& displayed);
+  void check_displayed_tick(DisplayedTick displayed);
   /// Call it once, after the last tick.
   [[nodiscard]] VerificationReport finish_report();
   /// Visits the requests that the report covers, in log order. Call it after `finish_report`.
   void visit_requests(const RequestObserver& observe_request) const;
 
  private:
+  /// A pair that lost its last member may go on presenting an old release. That counts as blank.
+  void blank_abandoned_pairs(DisplayedTick& displayed);
   void track_tick(const ClosedTick& tick);
   void track_sink_clock(const ClosedTick& tick);
   void report_missing_frame_logs();
@@ -51,6 +53,9 @@ class Verifier {
   ShowFrame last_tick_;
   LocalTime last_tick_time_;
   std::vector<verify::SinkClock> sink_clocks_;
+  /// By pair: its epoch in the last released round in which it had no member.
+  std::map<std::size_t, SinkEpoch> abandoned_epochs_;
+  std::size_t scanned_round_count_ = 0;
   verify::LogInterpreter interpreter_;
   verify::TickChecker tick_checker_{evidence_, interpreter_, report_};
 };

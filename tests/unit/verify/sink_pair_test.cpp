@@ -230,6 +230,23 @@ TEST_F(SinkPairTest, MergesEachPairByItself) {
   EXPECT_EQ(displayed.muted_surfaces, rig.get_pair_surfaces(1));
 }
 
+TEST_F(SinkPairTest, CountsTheOutputsOfAPairWithoutMembersAsBlank) {
+  const LogPosition release{Term(1), LogIndex(10)};
+  const SinkEpoch epoch{Term(1), LogIndex(11)};
+  operations.emplace_back(
+      Reschedule{.release_index = release.index,
+                 .sinks = SinkRound{.epochs = {epoch}, .release = release, .kept = release}});
+  ticks[136].release_index = epoch.index;
+  for (ClassifiedRecord& classified : ticks[137].records) ++classified.record.cue_sequence;
+  backup_assertions = {{epoch, ShowFrame(kLastTick)}};
+  backup_ticks[kLastTick].sink_epoch = epoch;
+  expect_violations({});
+  EXPECT_EQ(report.ticks.defects.blank, 3);
+
+  get_operation<Reschedule>(11).sinks.value().members = {{kSecondSinkId}};
+  expect_violations({Check::kWrongCueSequence});
+}
+
 TEST_F(SinkPairTest, TakesOnlyTheReleaseOfARoundAsReleasedAndNotItsKeptEntries) {
   append_released_cue("kept", 138, kLastTick + 1);
   const LogPosition kept{Term(1), LogIndex(11)};

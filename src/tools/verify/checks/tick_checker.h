@@ -19,6 +19,8 @@ class TickChecker {
               VerificationReport& report);
 
   void begin_sink_run();
+  /// `check_tick` includes it.
+  void advance_release(LogIndex release_index);
   /// With sink pairs, `tick` is that of `displayed`.
   void check_tick(const ClosedTick& tick, std::int64_t dropped_count,
                   const DisplayedTick* displayed = nullptr);
@@ -32,7 +34,6 @@ class TickChecker {
   void track_rig_restart(const ClosedTick& tick);
   /// Reports each surface's blank ticks since its last frame, and returns the dark surfaces.
   SurfaceSet finish_surfaces();
-  void advance_release(LogIndex release_index);
   /// Compares the frames of the logged requests with those of the recording.
   void check_coverage(const std::set<LogIndex>& missed_entries);
   void report_late_kept_entry(const LoggedRequest& logged);
