@@ -85,10 +85,12 @@ def test_rolling_restart_of_every_node(pair_show):
     show, cluster = pair_show, pair_show.cluster
     groups = [[name] for name in cluster.sinks + cluster.voters]
     for names in [*groups, cluster.players[::2], cluster.players[1::2]]:
-        show.end_nodes(names, signal.SIGTERM)
-        show.start_nodes(names)
-        # A status can still describe the previous processes.
         with show.observe_partner(names[0] if names[0] in cluster.sinks else "sink-1"):
+            show.end_nodes(names, signal.SIGTERM)
+            if names[0] in cluster.sinks:
+                wait_for_exclusion(cluster, names[0])
+            show.start_nodes(names)
+            # A status can still describe the previous processes.
             wait_for_ticks(show, 6)
         cluster.wait_for_redundancy()
     show.check_promises()
