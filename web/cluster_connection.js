@@ -97,6 +97,13 @@ export class ClusterConnection {
     return link?.isResponsive() ? link.status?.node : undefined;
   }
 
+  /** The origin of the best responsive node, if the one in the address bar does not answer. */
+  findFallbackOrigin() {
+    if (this.#linksByOrigin.get(location.origin)?.isResponsive()) return undefined;
+    const links = [...this.#linksByOrigin].filter(([, link]) => rankLink(link) > 0);
+    return links.sort(([, first], [, second]) => rankLink(second) - rankLink(first))[0]?.[0];
+  }
+
   /** @param {string} url */
   #addLink(url) {
     const { origin } = new URL(url);

@@ -16,6 +16,7 @@ import { renderHealth } from "./health.js";
 import { loadIdentity, reloadWithToken } from "./identity.js";
 import { bindShortcuts } from "./keyboard.js";
 import { PerformanceControls } from "./performance_controls.js";
+import { guardReloads } from "./reload_guard.js";
 import { ShowCache } from "./show_cache.js";
 import { SurfaceInspector } from "./surface_inspector.js";
 import { SurfaceWall } from "./surface_wall.js";
@@ -79,6 +80,7 @@ function startConsole(token, consoleName) {
   const transport = new Transport(sender, cueList);
   const performanceControls = new PerformanceControls(sender);
   bindShortcuts();
+  guardReloads(connection, token, consoleName);
 
   function renderPage() {
     renderPending = false;

@@ -93,6 +93,7 @@ AdapterContext::AdapterContext(ControlHub& hub, const ControlConfig& config,
                                const std::vector<std::string>& host_names)
     : hub_(hub), config_(config), receive_buffer_(kMaxDatagramBytes) {
   std::ranges::transform(host_names, std::back_inserter(addresses_), resolve_host);
+  std::ranges::copy(config.floating_addresses, std::back_inserter(addresses_));
   hub.set_show_handler([this](LocalTime load_time) { ignored_gos_.observe_show(load_time); });
 }
 

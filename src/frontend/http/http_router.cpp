@@ -52,6 +52,7 @@ HttpRouter::HttpRouter(Role role, const HttpServerOptions& options)
   for (const auto& node : options.node_urls) {
     for (const auto& url : node.urls) origins_.push_back(make_origin(url));
   }
+  std::ranges::transform(options.floating_urls, std::back_inserter(origins_), make_origin);
   web_headers_ = format_web_headers(origins_);
 }
 

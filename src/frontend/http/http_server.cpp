@@ -61,6 +61,8 @@ std::vector<HttpListener> open_listeners(boost::asio::io_context& io_context,
   for (const std::string& host : {options.host, options.second_host}) {
     if (!host.empty()) listeners.push_back({open_acceptor(io_context, host, options.port)});
   }
+  for (const std::string& host : options.floating_hosts)
+    listeners.push_back({open_acceptor(io_context, host, options.port)});
   return listeners;
 }
 

@@ -22,12 +22,16 @@ struct HttpServerOptions {
   std::string host;
   /// The same on the second network, or empty.
   std::string second_host;
+  /// Further IPv4 addresses, which this host need not have yet.
+  std::vector<std::string> floating_hosts;
   /// 0 selects a free port.
   std::uint16_t port = 0;
   std::string operator_token;
   std::string viewer_token;
   /// The voters and the sink. Only their web pages may use this server.
   std::vector<NodeUrl> node_urls;
+  /// The voters' URLs on the floating addresses. Their web pages may use this server too.
+  std::vector<std::string> floating_urls;
   std::optional<TlsFiles> tls;
   std::size_t max_connection_count = kMaxConnectionCount;
   Duration receive_timeout = kReceiveTimeout;

@@ -54,7 +54,7 @@ void handle_datagram(AdapterContext& context, const MscInputConfig& input,
 
 void open_msc_inputs(AdapterContext& context) {
   for (const auto& input : context.get_config().msc_inputs) {
-    if (input.endpoint.voter != context.get_hub().get_node()) continue;
+    if (!input.endpoint.is_on_voter(context.get_hub().get_node())) continue;
     if (input.endpoint.path.empty()) {
       context.listen_for_datagrams(input.endpoint, [&](const auto& datagram, const auto& console) {
         handle_datagram(context, input, datagram, console);

@@ -48,6 +48,29 @@ Enum read_choice(const TableReader& table, std::string_view key,
                                     fmt::join(names, ", ")));
 }
 
+void check_port_is_free(const TableReader& table, const ClusterConfig& cluster,
+                        const InputEndpoint& endpoint) {
+  for (const NodeId voter : cluster.rig.list_nodes(Role::kVoter)) {
+    const auto& node = cluster.get_node(voter);
+    if (endpoint.is_on_voter(voter) &&
+        (endpoint.port == node.osc_port || endpoint.port == node.cluster_port ||
+         endpoint.port == node.cluster_port + kDeferredPortOffset)) {
+      table.reject_key("port",
+                       fmt::format("is {}, which {} already uses", endpoint.port, node.name));
+    }
+  }
+}
+
+InputEndpoint read_shared_endpoint(const TableReader& table, const ClusterConfig& cluster) {
+  for (const std::string_view key : {"path", "broadcast"}) {
+    if (table.contains(key)) table.reject_key(key, "excludes voter = \"all\"");
+  }
+  InputEndpoint endpoint{.is_on_all_voters = true};
+  endpoint.port = table.get_integer("port", {1, UINT16_MAX});
+  check_port_is_free(table, cluster, endpoint);
+  return endpoint;
+}
+
 InputEndpoint read_endpoint(const TableReader& table, const ClusterConfig& cluster, bool has_path,
                             std::optional<std::int64_t> default_port = {}) {
   const auto name = table.get_string("voter");
@@ -58,11 +81,7 @@ InputEndpoint read_endpoint(const TableReader& table, const ClusterConfig& clust
 
   InputEndpoint endpoint{*voter};
   endpoint.port = table.get_integer("port", {1, UINT16_MAX}, default_port);
-  const auto& node = cluster.get_node(*voter);
-  if (endpoint.port == node.osc_port || endpoint.port == node.cluster_port ||
-      endpoint.port == node.cluster_port + kDeferredPortOffset) {
-    table.reject_key("port", fmt::format("is {}, which {} already uses", endpoint.port, name));
-  }
+  check_port_is_free(table, cluster, endpoint);
   if (table.contains("broadcast")) {
     endpoint.broadcast_address =
         table.require_value("broadcast", parse_ipv4_address(table.get_string("broadcast")));
@@ -95,7 +114,9 @@ MscInputConfig read_msc_input(const TableReader& table, const ClusterConfig& clu
                              "device_id", "group_id", "faders"});
   if (has_path == (table.contains("port") || table.contains("broadcast")))
     table.reject_key("path", has_path ? "excludes port and broadcast" : "or port is required");
-  MscInputConfig input{read_endpoint(table, cluster, has_path)};
+  MscInputConfig input{table.get_string("voter") == "all"
+                           ? read_shared_endpoint(table, cluster)
+                           : read_endpoint(table, cluster, has_path)};
   if (has_path) input.console = cluster.rig.get_node_name(input.endpoint.voter) + "-midi";
   if (table.contains("console")) input.console = table.get_name("console");
   if (table.contains("profile"))
@@ -105,10 +126,10 @@ MscInputConfig read_msc_input(const TableReader& table, const ClusterConfig& clu
   for (const auto& fader : table.get_optional_tables("faders", kMaxEntryCount))
     input.faders.push_back(read_fader(fader));
 
-  const auto& [voter, path, port, broadcast_address] = input.endpoint;
+  const auto& [voter, path, port, broadcast_address, is_on_all_voters] = input.endpoint;
   for (const auto& other : earlier_inputs) {
     if (other.endpoint.path != path || other.endpoint.port != port) continue;
-    if (other.endpoint.voter == voter)
+    if (is_on_all_voters || other.endpoint.is_on_voter(voter))
       table.reject_key(has_path ? "path" : "port", "is a duplicate");
     if (broadcast_address && other.endpoint.broadcast_address == broadcast_address &&
         other.console == input.console) {
@@ -152,6 +173,37 @@ std::vector<Subnet> read_subnets(const TableReader& table, std::string_view key)
   if (subnets.size() > kMaxEntryCount)
     table.reject_key(key, fmt::format("may have at most {} elements", kMaxEntryCount));
   return subnets;
+}
+
+std::vector<Ipv4Address> read_addresses(const TableReader& table, std::string_view key) {
+  constexpr std::size_t kMaxAddressCount = 8;
+  std::vector<Ipv4Address> addresses;
+  if (!table.contains(key)) return addresses;
+  for (const auto& text : table.get_strings(key)) {
+    const auto address = table.require_value(key, parse_ipv4_address(text));
+    if (std::ranges::count(addresses, address) > 0)
+      table.reject_key(key, fmt::format("has {} twice", text));
+    if (addresses.size() == kMaxAddressCount)
+      table.reject_key(key, fmt::format("may have at most {} elements", kMaxAddressCount));
+    addresses.push_back(address);
+  }
+  return addresses;
+}
+
+std::vector<Ipv4Address> read_floating_addresses(const TableReader& table,
+                                                 const ClusterConfig& cluster) {
+  constexpr std::string_view kKey = "floating_addresses";
+  auto addresses = read_addresses(table, kKey);
+  for (const Ipv4Address address : addresses) {
+    const auto text = format_ipv4_address(address);
+    if (address.value == INADDR_ANY || address.value >= INADDR_UNSPEC_GROUP)
+      table.reject_key(kKey, fmt::format("has {}, which is not a unicast address", text));
+    for (const auto& node : cluster.nodes) {
+      if (std::ranges::count(node.list_hosts(), text) > 0)
+        table.reject_key(kKey, fmt::format("has {}, which is an address of {}", text, node.name));
+    }
+  }
+  return addresses;
 }
 
 std::map<Ipv4Address, std::string> read_console_names(const TableReader& table) {
@@ -199,12 +251,14 @@ ControlConfig read_control_config(const TableReader& root, const ClusterConfig& 
   ControlConfig config;
   if (!root.contains("control")) return config;
   const auto table = root.get_table("control");
-  table.reject_unknown_keys({"allowed_sources", "consoles", "osc_reply_port", "msc", "timecode"});
+  table.reject_unknown_keys(
+      {"allowed_sources", "consoles", "osc_reply_port", "floating_addresses", "msc", "timecode"});
   if (table.contains("allowed_sources"))
     config.allowed_sources = read_subnets(table, "allowed_sources");
   if (table.contains("consoles"))
     config.console_names = read_console_names(table.get_table("consoles"));
   config.osc_reply_port = table.get_integer("osc_reply_port", {1, UINT16_MAX}, 0);
+  config.floating_addresses = read_floating_addresses(table, cluster);
   for (const auto& input : table.get_optional_tables("msc", kMaxEntryCount))
     config.msc_inputs.push_back(read_msc_input(input, cluster, config.msc_inputs));
   for (const auto& input : table.get_optional_tables("timecode", kMaxEntryCount)) {

@@ -32,6 +32,10 @@ struct InputEndpoint {
   std::uint16_t port = 0;
   /// The voter also receives what is sent to this address.
   std::optional<Ipv4Address> broadcast_address;
+  /// Every voter has this port, and `voter` is unused.
+  bool is_on_all_voters = false;
+
+  [[nodiscard]] bool is_on_voter(NodeId node) const { return is_on_all_voters || voter == node; }
 };
 
 enum class MscProfile : std::uint8_t { kStandard, kGrandMa };
@@ -84,6 +88,8 @@ struct ControlConfig {
   std::map<Ipv4Address, std::string> console_names;
   /// 0 selects the port from which a message came.
   std::uint16_t osc_reply_port = 0;
+  /// Every voter listens on these too. Another program assigns each to one host at a time.
+  std::vector<Ipv4Address> floating_addresses;
   std::vector<MscInputConfig> msc_inputs;
   std::vector<TimecodeReaderConfig> timecode_readers;
 

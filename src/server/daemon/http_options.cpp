@@ -15,6 +15,16 @@ HttpServerOptions make_http_options(const ClusterConfig& config, const NodeConfi
     if (peer.http_port != 0)
       options.node_urls.push_back({peer.name, peer.role, peer.list_http_urls()});
   }
+  for (const Ipv4Address address : config.control.floating_addresses) {
+    const auto host = format_ipv4_address(address);
+    if (node.role == Role::kVoter) options.floating_hosts.push_back(host);
+    for (const NodeId id : config.rig.list_nodes(Role::kVoter)) {
+      NodeConfig voter = config.get_node(id);
+      voter.host = host;
+      if (auto url = voter.get_http_url(); std::ranges::count(options.floating_urls, url) == 0)
+        options.floating_urls.push_back(std::move(url));
+    }
+  }
   return options;
 }
 

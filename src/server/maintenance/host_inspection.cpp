@@ -78,7 +78,7 @@ std::string describe_access_error(const std::filesystem::path& path, int mode) {
 std::vector<std::string> list_input_errors(const LocalEndpoint& endpoint) {
   std::vector<std::string> errors;
   for (const InputEndpoint& input : endpoint.config.control.list_endpoints()) {
-    if (input.voter != endpoint.node) continue;
+    if (!endpoint.node || !input.is_on_voter(*endpoint.node)) continue;
     if (!input.path.empty()) {
       const auto error = describe_access_error(input.path, R_OK);
       if (!error.empty()) errors.push_back("cannot read " + error);
@@ -108,8 +108,10 @@ std::vector<std::string> list_complete_versions(const LocalEndpoint& endpoint) {
 
 /// A path may be relative to the cluster directory, which differs between machines.
 std::string format_input(const InputEndpoint& input) {
-  return fmt::format("\n{} {:?} {} {}", input.voter.value, input.path.filename().string(),
-                     input.port, input.broadcast_address.value_or(Ipv4Address()).value);
+  return fmt::format("\n{} {:?} {} {}",
+                     input.is_on_all_voters ? "all" : std::to_string(input.voter.value),
+                     input.path.filename().string(), input.port,
+                     input.broadcast_address.value_or(Ipv4Address()).value);
 }
 
 }  // namespace
@@ -141,6 +143,7 @@ std::uint64_t hash_settings(const ClusterConfig& config) {
 std::uint64_t hash_control(const ClusterConfig& config) {
   const ControlConfig& control = config.control;
   std::string text = std::to_string(control.osc_reply_port);
+  for (const auto address : control.floating_addresses) text += fmt::format(" {}", address.value);
   for (const auto& [address, mask] : control.allowed_sources) {
     text += fmt::format("\n{}/{}", address.value, mask);
   }

@@ -31,6 +31,31 @@ TEST(ControlConfig, AllowsOnlyLoopbackByDefault) {
   EXPECT_EQ(config.find_console(Ipv4Address(0xc0000201)), std::nullopt);
 }
 
+TEST(ControlConfig, ReadsFloatingAddressesAndInputsOfAllVoters) {
+  const auto config = parse_control_table(R"(floating_addresses = ["192.0.2.10"]
+msc = [{voter = "all", port = 6004}])")
+                          .value();
+  EXPECT_EQ(config.floating_addresses, std::vector{Ipv4Address(0xc000020a)});
+  EXPECT_TRUE(config.msc_inputs.at(0).endpoint.is_on_voter(NodeId(2)));
+}
+
+TEST(ControlConfig, RejectsInvalidSharedInputs) {
+  const std::vector<std::pair<std::string_view, std::string_view>> cases{
+      {R"(floating_addresses = ["239.1.1.1"])", "not a unicast address"},
+      {R"(floating_addresses = ["0.0.0.0"])", "not a unicast address"},
+      {R"(floating_addresses = ["192.0.2.10", "192.0.2.10"])", "has 192.0.2.10 twice"},
+      {R"(msc = [{voter = "all", path = "midi"}])", "excludes voter"},
+      {R"(msc = [{voter = "all", port = 1, broadcast = "192.0.2.255"}])", "excludes voter"},
+      {R"(msc = [{voter = "all", port = 7812}])", "voter-0 already uses"},
+      {R"(msc = [{voter = "all", port = 1}, {voter = "voter-2", port = 1}])", "duplicate"},
+      {R"(msc = [{voter = "voter-2", port = 1}, {voter = "all", port = 1}])", "duplicate"}};
+  for (const auto& [text, expected] : cases) {
+    const auto result = parse_control_table(text);
+    ASSERT_FALSE(result) << text;
+    EXPECT_THAT(result.error().message, testing::HasSubstr(expected));
+  }
+}
+
 TEST(ControlConfig, AllowsListedSubnetsAndNamedConsoles) {
   const auto config = parse_control_table(R"(allowed_sources = ["192.0.2.0/25", "203.0.113.9"]
 consoles = {lx-main = ["192.0.2.5", "198.51.100.5"]})")

@@ -1,0 +1,46 @@
+# Desks that send to one address
+
+## Problem
+
+A desk sends to one address and does not retry, so its GOs were lost while that voter was down. A voter bound only its own
+addresses, so neither a floating address nor an OSC broadcast reached it. Reloading the console needed the voter in the address bar.
+
+## Floating address
+
+Every listener already sets `IP_FREEBIND`, so the floating address is one more socket per port, and a reply from that socket has the right source.
+A wildcard socket would listen on every network of the machine. Moving the address in the voter would need `CAP_NET_ADMIN` and an ARP sender.
+
+GOs lost of 100 per second, on a shared 32-core VM with a load average of about 80 and under 1% steal time:
+
+| Fault | Equal priorities | Distinct priorities |
+| --- | --- | --- |
+| The host is disconnected | 14, 15, 22, 50, 105 | 11 to 17 in 13 runs, and 71 in one, of unknown cause |
+| SIGKILL | 48 to 71 in 5 runs | 4 to 98 in 14 runs |
+| SIGSTOP | 66 to 153 in 10 runs; **the last GO never fired in 2 more** | 53 to 146 in 14 runs |
+
+**The wrong guess was that one file could serve every host.** With equal priorities both backups time out together. In the failed run that was inspected, both
+became master, and the one that remained received no GO. The desk had presumably cached the other's gratuitous ARP, which keepalived corrects
+after 5 s. The file now has distinct priorities, and repeats the announcement every second.
+
+A fifteenth run of each fault failed, all three in the same second: the cluster refused about 110 GOs and then the last ones, seconds after failovers that had lost 14, 2 and 55.
+Builds had just started on that machine. The check script's interval of 1 s dominates the last two rows.
+
+Its result depends on real time, so the keepalived test is opt-in. CI moves the address with `ip`.
+
+## Reloading the console
+
+Chromium 156 over plain HTTP, on an address that is not loopback, after the server has stopped:
+
+| `Cache-Control` | New navigation | Reload |
+| --- | --- | --- |
+| `no-cache` | Fails | Fails |
+| `max-age=86400, immutable` | Works | Fails |
+| `max-age=0, stale-if-error=86400` | Fails | Fails |
+| `max-age=1, stale-while-revalidate=86400` | Fails | Fails |
+
+`navigator.serviceWorker` and `caches` do not exist there. No header survives a reload, and a long `max-age` would run an old page after an upgrade.
+A service worker would help only with TLS, and needs a Trusted Types policy, which the page forbids.
+
+So the page accepts the floating origin. While its own origin is silent, it also handles the reload keys itself and loads from another node,
+and `beforeunload` guards the browser's button. The test checks that the event is cancelled; it does not see the dialog. Moving
+without a key press was rejected, because a GO during that page load would be lost.
