@@ -163,6 +163,19 @@ TEST_P(PairRecoveryTest, PowerLossOfTheRigLosesNoAcknowledgedCue) {
   }
 }
 
+using PairDisplayTest = Scenario;
+
+TEST_F(PairDisplayTest, ExcludedSinkIsNotShownWhenTheSurvivorMissesTicks) {
+  start_cluster(make_rig(3, 1, 2));
+  isolate_nodes({sinks_.front(), players_.front()});
+  ASSERT_THAT(send_request(make_cue()), is_acknowledged());
+  advance_time(200ms);
+  ASSERT_EQ(blank_count_, 0);
+  cluster_->get_host(sinks_.back()).pause_process(100ms);
+  advance_time(200ms);
+  EXPECT_GE(blank_count_, 4);
+}
+
 INSTANTIATE_TEST_SUITE_P(Pair, PairRecoveryTest,
                          testing::Values(PairNetwork::kLan, PairNetwork::kSlow),
                          testing::PrintToStringParamName());
