@@ -59,6 +59,9 @@ TEST_F(PairQuorumLossTest, ArbiterAdoptsTheRoundOfAMemberInDoubt) {
   });
   cluster_->submit_request(get_leader(), make_cue());
   expect_pictures_without_voters();
+  // The arbiter's picture would hide a lasting doubt of the witness.
+  kill_nodes({arbiter});
+  expect_pictures_without_voters();
 }
 
 }  // namespace
