@@ -94,6 +94,8 @@ void DisplayChecker::observe_sink_tick(NodeId sink, const ClosedTick& tick) {
   if (!is_presenter(sink)) history.first_output_time = cluster_.get_time();
   history.output_round = cluster_.get_host(sink).get_sink_round().position;
   history.output_time = cluster_.get_time();
+  // Its tick is displayed, and checked, about one frame later.
+  if (is_presenter(sink)) display_time_ = history.output_time;
   if (!std::exchange(history.is_in_doubt, tick.is_in_doubt) && tick.is_in_doubt)
     history.doubt_start = cluster_.get_time() - tick.lateness;
   if (!tick.is_in_doubt) return;
