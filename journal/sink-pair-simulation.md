@@ -28,7 +28,7 @@ message types that one sink uses, so the new types shift no seed.
 | 438 | One blank tick after the loss of a sink and a player. | Each sink announces to one slot, and the repair knew only the release at the tick's start. | Fixed |
 | 347 | `redundant` was false without a fault. | A delayed status of an ended sink replaced its successor's. | Fixed |
 | 137 | `ready` is false for about 1 ms, up to 5 s after a fault. | The leader hands over to the third rack. | Accepted; the checker allows 20 ms. |
-| 52, with 4 sinks | The verifier reports `wrong_history_hash`. | A pair of optional surfaces loses its last member, which is cut off and keeps presenting. The design permits that; the verifier does not know it. | Open; 2 of 300 seeds. No test. |
+| 52, with 4 sinks | The verifier reports `wrong_history_hash`. | A pair of optional surfaces loses its last member, which is cut off and keeps presenting. The design permits that; the verifier did not know it. | The verifier now counts such outputs as blank; the seeds were not run again. |
 | Directed | [Late cues while a link of the leader is down or flaps](bugs/late-cues-without-a-leader-link.md) | | Open |
 | Directed | Blank surfaces when the witness fails during a burst, with 48 surfaces on the slow network | See below. | Open; only with `CUELOCK_PAIR_ARENA` |
 
