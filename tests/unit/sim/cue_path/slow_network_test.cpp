@@ -130,7 +130,7 @@ TEST_F(SlowNetworkTest, BriefStallsOfAPairCostFewRounds) {
   std::size_t stall_count = 0;
   for (Duration delay{}; delay < duration_; delay += 47ms) {
     cluster_->get_scheduler().schedule_task(delay, [this, index = stall_count++ % 2] {
-      cluster_->get_host(sinks_[index]).pause_process(10ms);
+      cluster_->get_host(sinks_[index]).pause_process(13ms);
     });
   }
   load_->add_stream(200);
