@@ -47,8 +47,10 @@ void add_sink_pairs(Rig& rig, std::size_t sink_count) {
     rig.surfaces.push_back({fmt::format("surface-{}", rig.surfaces.size())});
   for (std::size_t index = 0; index < rig.surfaces.size(); ++index)
     rig.surfaces[index].pair = index % rig.get_pair_count();
-  for (const auto count : {rig.voter_count, sink_count}) {
-    for (std::size_t index = 0; index < count; ++index) rig.racks.push_back(index % kRackCount);
+  for (const auto node : rig.list_nodes()) {
+    std::size_t index = rig.is_sink(node) ? rig.get_sink_index(node) : node.value;
+    if (rig.is_player(node)) index = rig.get_surface(node).value + rig.get_slot(node);
+    rig.racks.push_back(index % kRackCount);
   }
 }
 

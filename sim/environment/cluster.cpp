@@ -263,8 +263,7 @@ void Cluster::report_timecode(const TimecodeFrame& frame) {
 }
 
 std::size_t Cluster::get_rack(NodeId node) const {
-  if (!rig_.is_player(node)) return rig_.get_rack(node);
-  return (rig_.get_surface(node).value + rig_.get_slot(node)) % kRackCount;
+  return rig_.get_rack(node);
 }
 
 NodeList Cluster::list_rack_nodes(std::size_t rack) const {

@@ -14,6 +14,13 @@ constexpr std::int64_t kMaxPushCountPerTick = 400;
 /// pushes.
 constexpr std::size_t kMaxUnheldPushBytes = kDatagramPayloadBudget / 4;
 
+VoterSet find_rack_voters(const Rig& rig, VoterSet voters, NodeId node) {
+  for (NodeId voter; voter.value < rig.voter_count; ++voter) {
+    if (rig.get_rack(voter) != rig.get_rack(node)) voters.reset(voter.value);
+  }
+  return voters;
+}
+
 }  // namespace
 
 LogIndex send_entries(NodeContext& context, std::span<const NodeId> destinations, const Log& log,
@@ -61,15 +68,13 @@ void FeedPublisher::publish_entries(VoterSet healthy_voters, std::optional<NodeI
     if (sink_position_ != target) context_.wake_at(context_.now + kBatchInterval);
   }
 
-  if (leader && healthy_voters.count() >= kMinVotersWithoutLeader)
-    healthy_voters.reset(leader->value);
   const auto target = find_target(player_position_, false);
   if (!target) return;
-  if (!healthy_voters[context_.id.value]) {
+  auto players = list_players(healthy_voters, leader);
+  if (players.empty()) {
     player_position_ = *target;
     return;
   }
-  auto players = list_players(healthy_voters);
   if (!context_.check_deadline(push_limiter_.get_ready_time(std::ssize(players)))) return;
   push_limiter_.take_tokens(context_.now, std::ssize(players));
   const LogProjector projector(context_.rig, log_, player_position_.index, target->index);
@@ -119,15 +124,28 @@ std::optional<LogPosition> FeedPublisher::find_target(LogPosition published,
   return std::nullopt;
 }
 
-std::vector<NodeId> FeedPublisher::list_players(VoterSet healthy_voters) const {
-  const auto voter_count = healthy_voters.count();
-  const auto rank = voter_count - (healthy_voters >> context_.id.value).count();
+std::vector<NodeId> FeedPublisher::list_players(VoterSet healthy_voters,
+                                                std::optional<NodeId> leader) const {
+  const auto& rig = context_.rig;
+  if (!healthy_voters[context_.id.value]) return {};
+  auto followers = healthy_voters;
+  if (leader) followers.reset(leader->value);
+  const auto feeders =
+      healthy_voters.count() >= kMinVotersWithoutLeader ? followers : healthy_voters;
   std::vector<NodeId> players;
-  // The two players of a surface belong to different voters.
   for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
-    for (auto surface = (rank + slot) % voter_count; surface < surfaces_.size();
-         surface += voter_count) {
-      players.push_back(context_.rig.get_player(SurfaceId(surface), slot));
+    for (SurfaceId surface; surface.value < surfaces_.size(); ++surface) {
+      const auto player = rig.get_player(surface, slot);
+      // The failure of a rack then cuts the feed of no surviving player.
+      auto voters =
+          rig.has_sink_pairs() ? find_rack_voters(rig, healthy_voters, player) : VoterSet();
+      if ((voters & feeders).any()) voters &= feeders;
+      if (voters.none()) voters = feeders;
+      // The two players of a surface belong to different voters.
+      const auto rank = voters.count() - (voters >> context_.id.value).count();
+      if (voters[context_.id.value] &&
+          (rank + slot) % voters.count() == surface.value % voters.count())
+        players.push_back(player);
     }
   }
   return players;

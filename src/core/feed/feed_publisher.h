@@ -29,7 +29,8 @@ class FeedPublisher {
   /// The position up to which to publish now, if any.
   [[nodiscard]] std::optional<LogPosition> find_target(LogPosition published,
                                                        bool sends_payloads) const;
-  [[nodiscard]] std::vector<NodeId> list_players(VoterSet healthy_voters) const;
+  [[nodiscard]] std::vector<NodeId> list_players(VoterSet healthy_voters,
+                                                 std::optional<NodeId> leader) const;
   /// Wakes only the players whose hold the release needs. The others read it at their next tick.
   void push_entries(const LogProjector& projector, std::vector<NodeId> players,
                     LogPosition release);

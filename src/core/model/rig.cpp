@@ -41,7 +41,7 @@ SurfaceSet Rig::get_pair_surfaces(std::size_t pair) const {
 
 std::size_t Rig::get_rack(NodeId node) const {
   if (racks.empty()) return 0;
-  return racks.at(is_voter(node) ? node.value : voter_count + get_sink_index(node));
+  return racks.at(get_node_index(node));
 }
 
 std::vector<NodeId> Rig::list_nodes(Role role) const {

@@ -62,7 +62,7 @@ struct Rig {
   Duration render_window{};
   /// 1, or even. Sinks 2p and 2p + 1 are the main and the backup of pair p.
   std::size_t sink_count = 1;
-  /// The rack of each node of `list_voters_and_sinks`, numbered from 0. Empty if they are unknown.
+  /// The rack of each node of `list_nodes`, numbered from 0. Empty if they are unknown.
   std::vector<std::size_t> racks;
 
   [[nodiscard]] std::size_t get_node_count() const {
@@ -102,7 +102,7 @@ struct Rig {
     return get_sink(get_sink_index(sink) ^ 1U);
   }
   [[nodiscard]] SurfaceSet get_pair_surfaces(std::size_t pair) const;
-  /// `node` is a voter or a sink. All are in rack 0 if the racks are unknown.
+  /// All nodes are in rack 0 if the racks are unknown.
   [[nodiscard]] std::size_t get_rack(NodeId node) const;
   /// The sink that releases entries and is the source of the show clock.
   [[nodiscard]] NodeId get_arbiter() const { return get_first_sink(); }

@@ -187,8 +187,10 @@ bool ReleaseCoordinator::is_round_change_due(const RoundInputs& inputs) {
       return context_.check_deadline(round_change_time_ + kMaxAdmissionDelay) ||
              find_next_cutoff(inputs) > context_.now + context_.rig.frame_rate.get_period();
     case RoundChange::kSuspicion:
-      return context_.check_deadline(
-          std::min(round_change_time_ + kMaxExclusionDelay, find_next_cutoff(inputs)));
+      // The same silence has probably ended the previous round, so cues are late already.
+      return context_.now - reschedule_time_ < kMaxExclusionDelay ||
+             context_.check_deadline(
+                 std::min(round_change_time_ + kMaxExclusionDelay, find_next_cutoff(inputs)));
     case RoundChange::kClosed:
       context_.record_event("cutoff_missed");
       ++miss_count_;
@@ -303,6 +305,7 @@ void ReleaseCoordinator::open_sole_round(const ReleaseReport& report) {
 
 void ReleaseCoordinator::append_reschedule(Reschedule reschedule) {
   if (!reschedule.refused_entries.empty()) context_.record_event("reschedule_refused_requests");
+  reschedule_time_ = context_.now;
   request_.reschedule_index = append_operation(store_, state_machine_, std::move(reschedule));
 }
 

@@ -7,6 +7,8 @@ namespace {
 
 /// Doubt about a distant frame ends after this time, so that a later failure cannot blank it.
 constexpr Duration kProposalTimeout = 50ms;
+/// Covers the queues of the witness and the arbiter.
+constexpr Duration kLatchMargin = 3ms;
 
 }  // namespace
 
@@ -82,7 +84,13 @@ void RoundMember::learn_release(LogPosition release) {
   const bool is_new = release > state_.release;
   state_.release = std::max(state_.release, release);
   state_.doubts.remove_through(state_.release.index);
-  if (is_new) advance_release_(release);
+  if (!is_new) return;
+  restart_latch_timer();
+  advance_release_(release);
+}
+
+void RoundMember::restart_latch_timer() {
+  latch_deadline_ = context_.now + context_.round_trip + kLatchMargin;
 }
 
 void RoundMember::close_round() {
@@ -147,6 +155,14 @@ void RoundMember::arbitrate_round(LogPosition commit, std::optional<ShowTime> no
   if (now && is_open()) propose_release(commit, rig.get_first_open_frame(*now));
   if (state_.is_closed) return;
 
+  // A new round releases the proposal without the witness. Waiting for the voters to suspect it
+  // would leave too little time for that.
+  if (const auto frame = state_.doubts.find_first_frame(round_.kept.index);
+      now && frame && state_.proposal > state_.release &&
+      context_.check_deadline(
+          std::max(latch_deadline_, context_.now + (rig.get_cutoff(*frame) - *now))))
+    return close_round();
+
   const auto frame = find_unproposed_frame();
   wait_start_ = frame ? std::min(wait_start_, context_.now) : kDistantFuture;
   if (frame && (!now || context_.check_deadline(wait_start_ + kProposalTimeout) ||
@@ -174,6 +190,7 @@ void RoundMember::propose_release(LogPosition commit, ShowFrame open_frame) {
   const auto after = std::max(state_.proposal.index, round_.position.index - 1);
   if (const auto proposal =
           last > after ? log_.entries.find_last_timed(after, last) : std::nullopt) {
+    if (state_.proposal <= state_.release) restart_latch_timer();
     state_.proposal = *proposal;
     wait_start_ = kDistantFuture;
     if (is_witness()) latch_proposal(*proposal);

@@ -56,6 +56,7 @@ class RoundMember {
   [[nodiscard]] bool is_open() const;
   void receive_arbiter_update(const MemberState& arbiter);
   void learn_release(LogPosition release);
+  void restart_latch_timer();
   void latch_proposal(LogPosition proposal);
   void close_round();
   void drop_holds_after(LogPosition proposal);
@@ -73,6 +74,8 @@ class RoundMember {
   Hold& own_ = get_hold(context_.id);
   /// Since when some member has been in doubt about an entry after the last proposal.
   LocalTime wait_start_ = kDistantFuture;
+  /// The witness's answer to the oldest open proposal is overdue from then on.
+  LocalTime latch_deadline_;
   PeerLinks links_{context_, marker_};
 };
 

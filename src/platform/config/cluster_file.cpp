@@ -146,11 +146,11 @@ void read_spares(const TableReader& spares, ClusterConfig& config, ResourceRegis
   }
 }
 
-/// Numbers the racks in the order of their first voter or sink.
+/// Numbers the racks in the order of their first node.
 std::vector<std::size_t> number_racks(const ClusterConfig& config) {
   std::map<std::string, std::size_t> numbers;
   std::vector<std::size_t> racks;
-  for (const NodeId node : config.rig.list_voters_and_sinks())
+  for (const NodeId node : config.rig.list_nodes())
     racks.push_back(numbers.emplace(config.get_node(node).rack, numbers.size()).first->second);
   if (numbers.size() == 1 && numbers.contains("")) return {};
   return racks;

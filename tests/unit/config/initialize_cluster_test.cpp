@@ -52,7 +52,9 @@ TEST_F(InitializeClusterTest, DividesSurfacesAmongPairsAndNodesAmongRacks) {
   EXPECT_EQ(config.find_node("sink-3"), rig.get_sink(3));
   EXPECT_EQ(config.get_node(rig.get_sink(3)).name, "sink-3");
   EXPECT_EQ(rig.get_pair_surfaces(1), (SurfaceSet{SurfaceId(3), SurfaceId(4)}));
-  EXPECT_THAT(rig.racks, testing::ElementsAre(0, 1, 2, 0, 1, 2, 1, 0, 2));
+  std::vector<std::size_t> racks;
+  for (const auto node : rig.list_voters_and_sinks()) racks.push_back(rig.get_rack(node));
+  EXPECT_THAT(racks, testing::ElementsAre(0, 1, 2, 0, 1, 2, 1, 0, 2));
   std::set<std::string> hosts{config.spares.at(0).host};
   for (const NodeConfig& node : config.nodes) {
     EXPECT_TRUE(hosts.insert(node.host).second);

@@ -90,7 +90,10 @@ TEST_F(RigFile, AddsASecondSinkToAnExistingCluster) {
   EXPECT_EQ(config.cluster_key, previous.cluster_key);
   EXPECT_EQ(config.operator_token, previous.operator_token);
   EXPECT_EQ(config.get_node(config.rig.get_sink(1)).host, "192.0.2.4");
-  EXPECT_THAT(config.rig.racks, ElementsAre(0, 1, 2, 2, 1));
+  std::vector<std::size_t> racks;
+  for (const auto node : config.rig.list_voters_and_sinks())
+    racks.push_back(config.rig.get_rack(node));
+  EXPECT_THAT(racks, ElementsAre(0, 1, 2, 2, 1));
 }
 
 TEST_F(RigFile, NamesTheLineOfEachErrorAndWritesNothing) {
