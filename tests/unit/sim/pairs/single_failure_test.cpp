@@ -52,12 +52,12 @@ std::vector<FailureCase> list_failure_cases() {
   return cases;
 }
 
-/// journal/bugs/late-cues-without-a-leader-link.md; KnownBugPairTest requires that they fail.
-bool has_known_late_cues(const FailureCase& test_case) {
-  using enum Failure;
-  return test_case.part == Part::kLeader &&
-         (test_case.failure == kRackFlaps || test_case.failure == kRackLosesPackets ||
-          test_case.peer == Part::kFollower);
+/// Above kMaxPairCueLatency only for the cases of journal/bugs/late-cues-without-a-leader-link.md.
+Duration get_latency_limit(const FailureCase& test_case) {
+  if (test_case.part != Part::kLeader) return kMaxPairCueLatency;
+  if (test_case.failure == Failure::kRackFlaps) return 2 * kFailureDuration;
+  if (test_case.failure == Failure::kRackLosesPackets) return 150ms;
+  return kMaxPairCueLatency + (test_case.peer == Part::kFollower ? kFailureDuration : 0ms);
 }
 
 using FailureParameters = std::tuple<FailureCase, PairNetwork>;
@@ -165,7 +165,7 @@ TEST_P(SingleFailureTest, DisplaysAndCuesContinue) {
       exclusion_count, needless_exclusion_count);
   EXPECT_EQ(blank_count, 0);
   EXPECT_EQ(total.unacknowledged_count, 0);
-  EXPECT_TRUE(late_phase_count == 0 || has_known_late_cues(test_case));
+  EXPECT_LE(total.max_latency, get_latency_limit(test_case));
   EXPECT_EQ(needless_exclusion_count, 0);
 }
 

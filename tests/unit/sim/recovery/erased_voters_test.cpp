@@ -113,6 +113,7 @@ TEST_F(KnownBugErasedVotersTest, AcknowledgementStaysIfItsReportIsInFlightOnTheB
   start_nodes(list_players(kSurface0));
   erase_voters();
   const auto reply = send_request(attempt.request);
+  ASSERT_THAT(reply.status, testing::AnyOf(ReplyStatus::kAcknowledged, ReplyStatus::kUnconfirmed));
   constexpr auto kJournalPath = "journal/bugs/answers-lost-with-every-voter-disk.md";
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.status, ReplyStatus::kAcknowledged) << kJournalPath,
                           kJournalPath);
