@@ -92,6 +92,12 @@ bool CueSchedule::advance_to(ShowFrame frame, std::vector<ExecutedCue>* executio
   return state_.last_executed.frame <= frame;
 }
 
+void CueSchedule::execute_requests(RequestQueue& requests, LogIndex last_index, ShowFrame frame) {
+  requests.pop_requests(
+      last_index, [&](ScheduledCue request) { std::ignore = add_request(std::move(request)); });
+  std::ignore = advance_to(frame);
+}
+
 void CueSchedule::discard_before_panic() {
   for (auto& [frame, cues] : scheduled_) {
     std::erase_if(cues,

@@ -33,6 +33,8 @@ class CueSchedule {
   /// These two return false if they would have to undo an executed cue.
   [[nodiscard]] bool add_request(ScheduledCue request);
   [[nodiscard]] bool advance_to(ShowFrame frame, std::vector<ExecutedCue>* executions = nullptr);
+  /// For a forecast: takes the `requests` up to `last_index`, and advances to `frame`.
+  void execute_requests(RequestQueue& requests, LogIndex last_index, ShowFrame frame);
 
   [[nodiscard]] const PlaybackState& get_state() const { return state_; }
   [[nodiscard]] const auto& get_scheduled_cues() const { return scheduled_; }

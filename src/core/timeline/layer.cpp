@@ -3,19 +3,14 @@
 namespace cuelock {
 namespace {
 
+std::int64_t get_unbounded_position(const Layer& layer, ShowFrame frame) {
+  const auto elapsed_frames = layer.paused || layer.suspended ? 0 : frame - layer.anchor_frame;
+  return layer.anchor_position + std::max<std::int64_t>(elapsed_frames, 0);
+}
+
 void move_anchor(Layer& layer, ShowFrame frame) {
   layer.anchor_position = get_position(layer, frame).frame;
   layer.anchor_frame = frame;
-}
-
-std::int32_t get_fade_opacity(const Layer& layer, ShowFrame frame) {
-  // A restored fade can start after the frame of its anchor, if a voter's clock was ahead.
-  const auto elapsed_frames =
-      std::max<std::int64_t>(layer.fade_suspended ? 0 : frame - layer.fade_start_frame, 0);
-  if (elapsed_frames >= layer.fade_duration_frames) return layer.end_opacity;
-  const auto change =
-      (layer.end_opacity - layer.start_opacity) * elapsed_frames / layer.fade_duration_frames;
-  return layer.start_opacity + static_cast<std::int32_t>(change);
 }
 
 void start_fade(Layer& layer, ShowFrame frame, std::int64_t opacity, std::int64_t duration_frames) {
@@ -125,11 +120,24 @@ void resume_layer(Layer& layer, ShowFrame frame) {
 }
 
 MediaPosition get_position(const Layer& layer, ShowFrame frame, MediaVersion version) {
-  const auto elapsed_frames = layer.paused || layer.suspended ? 0 : frame - layer.anchor_frame;
-  const auto position = layer.anchor_position + std::max<std::int64_t>(elapsed_frames, 0);
+  const auto position = get_unbounded_position(layer, frame);
   return {layer.asset,
           layer.loop ? position % layer.frame_count : std::min(position, layer.frame_count - 1),
           version};
+}
+
+std::int64_t get_remaining_frames(const Layer& layer, ShowFrame frame) {
+  return std::max<std::int64_t>(layer.frame_count - get_unbounded_position(layer, frame), 0);
+}
+
+std::int32_t get_fade_opacity(const Layer& layer, ShowFrame frame) {
+  // A restored fade can start after the frame of its anchor, if a voter's clock was ahead.
+  const auto elapsed_frames =
+      std::max<std::int64_t>(layer.fade_suspended ? 0 : frame - layer.fade_start_frame, 0);
+  if (elapsed_frames >= layer.fade_duration_frames) return layer.end_opacity;
+  const auto change =
+      (layer.end_opacity - layer.start_opacity) * elapsed_frames / layer.fade_duration_frames;
+  return layer.start_opacity + static_cast<std::int32_t>(change);
 }
 
 std::int32_t get_opacity(const Layer& layer, ShowFrame frame) {

@@ -27,6 +27,10 @@ void resume_layer(Layer& layer, ShowFrame frame);
 /// Requires a layer that is not empty.
 [[nodiscard]] MediaPosition get_position(const Layer& layer, ShowFrame frame,
                                          MediaVersion version = {});
+/// The frames that a clip without a loop has yet to play, including that of `frame`.
+[[nodiscard]] std::int64_t get_remaining_frames(const Layer& layer, ShowFrame frame);
+/// Excludes the level.
+[[nodiscard]] std::int32_t get_fade_opacity(const Layer& layer, ShowFrame frame);
 /// Includes the level; 0 for an empty layer.
 [[nodiscard]] std::int32_t get_opacity(const Layer& layer, ShowFrame frame);
 /// The first frame after the last of a clip that does not loop; unset while it is paused.

@@ -4,8 +4,7 @@
 
 namespace cuelock {
 
-std::optional<Declaration> RequestQueue::read_entry(const Log& log, LogIndex index) {
-  const auto& entry = log.get_entry(index);
+std::optional<Declaration> RequestQueue::read_entry(const LogEntry& entry, LogIndex index) {
   if (entry.is_projected_cue()) {
     requests_.push_back({{{entry.cue_frame, index}, entry.term, entry.payload}, index});
     return std::nullopt;

@@ -35,7 +35,10 @@ struct Declaration {
 class RequestQueue {
  public:
   /// Adds a request or applies a Reschedule.
-  std::optional<Declaration> read_entry(const Log& log, LogIndex index);
+  std::optional<Declaration> read_entry(const LogEntry& entry, LogIndex index);
+  std::optional<Declaration> read_entry(const Log& log, LogIndex index) {
+    return read_entry(log.get_entry(index), index);
+  }
   void apply_reschedule(const Reschedule& reschedule, LogIndex index);
   /// Removes the requests up to `last`, and passes each to `consume`.
   void pop_requests(LogIndex last, const auto& consume) {

@@ -77,11 +77,14 @@ bool SnapshotBuilder::fold_batch(LogIndex release_index, std::optional<LogIndex>
   return true;
 }
 
+bool SnapshotBuilder::can_forecast() const {
+  return log_.contains(read_position_) &&
+         log_.get_last_index() - read_position_.index <= kMaxForecastEntryCount;
+}
+
 std::optional<std::string> SnapshotBuilder::find_dependent_layer(
     const MediaSwitch& media, CueKey key, const Reschedule* reschedule) const {
-  if (!log_.contains(read_position_) ||
-      log_.get_last_index() - read_position_.index > kMaxForecastEntryCount)
-    return "possibly a layer (the leader is still reading its log)";
+  if (!can_forecast()) return "possibly a layer (the leader is still reading its log)";
   const auto schedule = forecast_schedule(key, reschedule);
   const auto is_emptied = [&](const Layer& layer) {
     return !layer.empty() && media.get_frame_count(layer.asset) == 0;
@@ -113,11 +116,19 @@ CueSchedule SnapshotBuilder::forecast_schedule(CueKey key, const Reschedule* res
   for (auto index = read_position_.index + 1; index <= last; ++index)
     requests.read_entry(log_, index);
   if (reschedule != nullptr) requests.apply_reschedule(*reschedule, last + 1);
-  requests.pop_requests(key.index - 1, [&](ScheduledCue request) {
-    std::ignore = schedule.add_request(std::move(request));
-  });
-  std::ignore = schedule.advance_to(key.frame);
+  schedule.execute_requests(requests, key.index - 1, key.frame);
   return schedule;
+}
+
+std::shared_ptr<const PlaybackForecast> SnapshotBuilder::prepare_forecast(LogIndex release_index,
+                                                                          ShowFrame frame) const {
+  if (!can_forecast()) return nullptr;
+  auto forecast = std::make_shared<PlaybackForecast>(
+      PlaybackForecast{std::max(frame, schedule_.get_state().last_executed.frame), release_index,
+                       schedule_, unsettled_, read_position_.index});
+  for (auto index = read_position_.index + 1; index <= release_index; ++index)
+    forecast->entries.push_back(log_.get_entry(index));
+  return forecast;
 }
 
 std::optional<Snapshot> SnapshotBuilder::make_snapshot(NodeId receiver) const {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "model/node.h"
-#include "timeline/cue_schedule.h"
+#include "timeline/playback_forecast.h"
 
 namespace cuelock {
 
@@ -28,10 +28,15 @@ class SnapshotBuilder {
   [[nodiscard]] std::optional<std::string> find_dependent_layer(const MediaSwitch& media,
                                                                 CueKey key,
                                                                 const Reschedule* reschedule) const;
+  /// Only copies; it decodes and executes nothing. Null while the snapshot is far behind
+  /// `release_index`, which must be in the log.
+  [[nodiscard]] std::shared_ptr<const PlaybackForecast> prepare_forecast(LogIndex release_index,
+                                                                         ShowFrame frame) const;
   /// Unset if this node does not evaluate the surfaces of `receiver`.
   [[nodiscard]] std::optional<Snapshot> make_snapshot(NodeId receiver) const;
 
  private:
+  [[nodiscard]] bool can_forecast() const;
   /// Reads every entry after `read_position_`.
   [[nodiscard]] CueSchedule forecast_schedule(CueKey key, const Reschedule* reschedule) const;
 

@@ -282,6 +282,14 @@ void Voter::confirm_levels(AttemptId attempt) {
   level_replicator_.add_attempt(attempt);
 }
 
+std::shared_ptr<const PlaybackForecast> Voter::prepare_forecast() const {
+  const auto frame = clock_.get_frame_at(context_.now);
+  if (!frame || is_recovering()) return nullptr;
+  const auto release_index = std::max(state_machine_.get_state().release_index,
+                                      log_.contains(release_) ? release_.index : LogIndex());
+  return snapshots_.prepare_forecast(std::min(release_index, log_.get_last_index()), *frame);
+}
+
 std::shared_ptr<const Show> Voter::get_show() const {
   const auto& loaded = state_machine_.get_state().shows.get_loaded();
   return {loaded, &loaded->get_show()};

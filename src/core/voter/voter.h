@@ -59,6 +59,8 @@ class Voter final : public Node {
   [[nodiscard]] std::optional<ShowTime> get_show_time(LocalTime time) const {
     return clock_.get_show_time(time);
   }
+  /// For the current frame. Null without a show clock, or while this voter reads its log.
+  [[nodiscard]] std::shared_ptr<const PlaybackForecast> prepare_forecast() const;
   /// The loaded show; see ShowStatus::show.
   [[nodiscard]] std::shared_ptr<const Show> get_show() const;
   /// When the last part of that show reached a voter, or kDistantFuture if that is unknown.

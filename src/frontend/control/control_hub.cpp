@@ -60,6 +60,7 @@ void merge_input(ControlInput source, ControlInput& destination) {
   move_elements(source.timecodes, destination.timecodes, kMaxQueuedValueCount);
   destination.recovery_requested |= source.recovery_requested;
   destination.status_requested |= source.status_requested;
+  destination.forecast_requested |= source.forecast_requested;
   if (source.status_requested) destination.last_decision_index = source.last_decision_index;
 }
 
@@ -107,6 +108,7 @@ struct ControlHub::State {
     status_in_progress = true;
     current_handlers = std::exchange(queued_handlers, {});
     stage_input().status_requested = true;
+    stage_input().forecast_requested = std::exchange(is_forecast_queued, false);
     if (!std::exchange(update_due, false)) return;
     current_subscribers = subscribers;
     if (std::exchange(has_new_subscriber, false)) last_decision_index = {};
@@ -175,6 +177,7 @@ struct ControlHub::State {
   ControlInput published_input;
 
   bool status_in_progress = false;
+  bool is_forecast_queued = false;
   std::vector<StatusHandler> queued_handlers;
   std::vector<StatusHandler> current_handlers;
   std::vector<std::weak_ptr<const StatusHandler>> subscribers;
@@ -341,6 +344,11 @@ void ControlHub::query_status(StatusHandler on_status) {
   state_->request_status();
 }
 
+void ControlHub::query_forecast(StatusHandler on_status) {
+  state_->is_forecast_queued = true;
+  query_status(std::move(on_status));
+}
+
 Subscription ControlHub::subscribe(StatusHandler on_update) {
   auto subscription = std::make_shared<const StatusHandler>(std::move(on_update));
   state_->subscribers.push_back(subscription);
@@ -361,9 +369,10 @@ void ControlHub::deliver_replies(std::vector<AttemptReply> replies) {
   });
 }
 
-void ControlHub::deliver_status(ClusterStatus status, std::vector<Decision> decisions) {
-  auto update =
-      std::make_shared<StatusUpdate>(StatusUpdate{std::move(status), std::move(decisions)});
+void ControlHub::deliver_status(ClusterStatus status, std::vector<Decision> decisions,
+                                std::shared_ptr<const PlaybackForecast> forecast) {
+  auto update = std::make_shared<StatusUpdate>(
+      StatusUpdate{std::move(status), std::move(decisions), std::nullopt, std::move(forecast)});
   boost::asio::post(state_->io_context,
                     [this, update = std::move(update)] { state_->refresh_asset_alarm(update); });
 }

@@ -31,6 +31,8 @@ inline constexpr std::size_t kMaxQueuedValueCount = 16'384;
 inline constexpr Duration kUpdateInterval = 100ms;
 inline constexpr std::size_t kMaxDecisionsPerUpdate = 1024;
 
+struct PlaybackForecast;
+
 struct StatusUpdate {
   ClusterStatus status;
   /// Final answers to the requests of all consoles, in log order: those since the previous update,
@@ -38,6 +40,8 @@ struct StatusUpdate {
   std::vector<Decision> decisions;
   /// The result of find_asset_alarm for the loaded show and the active media.
   std::optional<Alarm> asset_alarm;
+  /// Set for `query_forecast`, unless the voter cannot provide one.
+  std::shared_ptr<const PlaybackForecast> forecast;
 };
 
 /// The update is immutable, so a handler may keep it and pass it to another thread.
@@ -132,6 +136,8 @@ class ControlHub {
   void force_recovery();
   /// Calls `on_status` once. Concurrent queries share one status.
   void query_status(StatusHandler on_status);
+  /// The same with StatusUpdate::forecast. The caller limits the rate.
+  void query_forecast(StatusHandler on_status);
   /// Calls `on_update` every kUpdateInterval. Without a subscriber the hub does not poll.
   [[nodiscard]] Subscription subscribe(StatusHandler on_update);
 
@@ -142,7 +148,8 @@ class ControlHub {
   /// Each attempt and each sink command needs exactly one reply. An empty vector costs nothing.
   void deliver_replies(std::vector<AttemptReply> replies);
   /// Must be called once for each input with `status_requested`.
-  void deliver_status(ClusterStatus status, std::vector<Decision> decisions = {});
+  void deliver_status(ClusterStatus status, std::vector<Decision> decisions = {},
+                      std::shared_ptr<const PlaybackForecast> forecast = nullptr);
   void deliver_show(std::shared_ptr<const Show> show, LocalTime load_time = kDistantFuture);
   /// Reports a media version that the log has activated. The last one is active.
   void deliver_media_version(MediaVersion version);

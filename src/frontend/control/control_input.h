@@ -56,6 +56,8 @@ struct ControlInput {
   std::vector<TimecodeInput> timecodes;
   bool recovery_requested = false;
   bool status_requested = false;
+  /// The status is to be delivered with Voter::prepare_forecast.
+  bool forecast_requested = false;
   /// If set, the status is to be delivered with the decisions above this index.
   std::optional<LogIndex> last_decision_index;
 };

@@ -1,7 +1,9 @@
 #include "http/document_service.h"
 
+#include <boost/asio/io_context.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "api/layer_json.h"
 #include "api/reply_json.h"
 #include "api/show_json.h"
 #include "api/status_json.h"
@@ -9,9 +11,13 @@
 #include "http/metrics.h"
 #include "showfile/show_file.h"
 #include "system/clock.h"
+#include "timeline/playback_forecast.h"
 
 namespace cuelock {
 namespace {
+
+/// Bounds what any number of clients of /v1/layers cost the protocol thread.
+constexpr Duration kMinForecastInterval = 50ms;
 
 SharedText share_text(std::string text) {
   return std::make_shared<const std::string>(std::move(text));
@@ -115,8 +121,10 @@ DocumentService::DocumentService(ControlHub& hub, const HttpServerOptions& optio
       rig_json_(
           share_text(serialize(encode_rig(hub.get_rig(), hub.get_node(), options.node_urls)))),
       openapi_json_(load_openapi_description()),
+      forecast_timer_(hub.get_io_context()),
       status_thread_(hub, "status"),
-      show_thread_(hub, "show") {}
+      show_thread_(hub, "show"),
+      layer_thread_(hub, "layers") {}
 
 void DocumentService::serve_document(Endpoint endpoint, Responder responder) {
   if (endpoint == Endpoint::kRig) return responder({.shared_body = rig_json_});
@@ -131,6 +139,8 @@ void DocumentService::start_encoding(Endpoint endpoint) {
   document.current_responders.swap(document.waiting_responders);
   if (endpoint == Endpoint::kStatus || endpoint == Endpoint::kMetrics) {
     encode_status_document(endpoint);
+  } else if (endpoint == Endpoint::kLayers) {
+    forecast_timer_.async_wait([this](boost::system::error_code) { encode_layer_document(); });
   } else if (document.cached_show.lock() == hub_.get_show()) {
     finish_encoding(endpoint, document.cached_response);
   } else {
@@ -152,6 +162,22 @@ void DocumentService::encode_status_document(Endpoint endpoint) {
                               .content_type = "text/plain; version=0.0.4; charset=utf-8"};
         },
         [this, endpoint](const HttpResponse& response) { finish_encoding(endpoint, response); });
+  });
+}
+
+void DocumentService::encode_layer_document() {
+  forecast_timer_.expires_after(kMinForecastInterval);
+  hub_.query_forecast([this](const std::shared_ptr<const StatusUpdate>& update) {
+    layer_thread_.post_computation(
+        [forecast = update->forecast, rig = hub_.get_names().get_rig()] {
+          if (!forecast) {
+            return make_refusal_response(
+                503, get_reason_code(RefusalReason::kRecovering),
+                "This voter has no show clock or is still reading its log. Ask another voter.");
+          }
+          return make_json_response(encode_layers(forecast->compute_state(), forecast->frame, rig));
+        },
+        [this](const HttpResponse& response) { finish_encoding(Endpoint::kLayers, response); });
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/asio/steady_timer.hpp>
 #include <map>
 
 #include "api/http_response.h"
@@ -33,6 +34,7 @@ class DocumentService {
 
   void start_encoding(Endpoint endpoint);
   void encode_status_document(Endpoint endpoint);
+  void encode_layer_document();
   void encode_show_document(Endpoint endpoint);
   void finish_encoding(Endpoint endpoint, const HttpResponse& response);
   /// Submits the parts if the loaded show has one of these revisions.
@@ -48,9 +50,12 @@ class DocumentService {
   /// Set while a show is being loaded.
   Responder load_responder_;
   std::vector<Request> show_parts_;
+  /// Expires when the protocol thread may be asked for the next forecast.
+  boost::asio::steady_timer forecast_timer_;
   BackgroundThread status_thread_;
   /// Separate, because a large show takes seconds.
   BackgroundThread show_thread_;
+  BackgroundThread layer_thread_;
 };
 
 }  // namespace cuelock

@@ -110,12 +110,12 @@ void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& l
     const auto next_priority = voter.is_recovering() ? Priority::kNormal : Priority::kVoter;
     if (std::exchange(priority, next_priority) != next_priority) set_thread_priority(priority);
     hub.deliver_replies(voter.take_replies());
-    if (const auto index = input.last_decision_index) {
-      hub.deliver_status(loop.add_traffic_status(get_voter_status(voter, config.control)),
-                         voter.list_decisions(*index, kMaxDecisionsPerUpdate));
-    } else if (input.status_requested) {
-      hub.deliver_status(loop.add_traffic_status(get_voter_status(voter, config.control)));
-    }
+    if (!input.status_requested) return;
+    const auto index = input.last_decision_index;
+    hub.deliver_status(
+        loop.add_traffic_status(get_voter_status(voter, config.control)),
+        index ? voter.list_decisions(*index, kMaxDecisionsPerUpdate) : std::vector<Decision>(),
+        input.forecast_requested ? voter.prepare_forecast() : nullptr);
   });
 }
 

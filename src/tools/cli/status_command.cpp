@@ -18,6 +18,7 @@ struct StatusArguments {
   std::filesystem::path directory;
   bool json = false;
   bool watch = false;
+  bool layers = false;
   std::string node_name;
   std::string wait_condition;
   int timeout_seconds = 30;
@@ -32,15 +33,25 @@ Result<NodeStatus> fetch_status(const ClusterClient& client, std::optional<NodeI
       std::chrono::seconds(arguments.timeout_seconds));
 }
 
-ExitStatus print_status(const Result<NodeStatus>& status, const StatusArguments& arguments,
-                        const Rig& rig) {
+Result<std::string> fetch_status_text(const ClusterClient& client, std::optional<NodeId> node,
+                                      const StatusArguments& arguments, const Rig& rig) {
+  if (arguments.layers) {
+    return client.fetch_layers().map([&](const boost::json::value& json) {
+      return arguments.json ? serialize(json) + "\n" : format_layers(json, rig);
+    });
+  }
+  return fetch_status(client, node, arguments).map([&](const NodeStatus& status) {
+    return arguments.json ? serialize(status.json) + "\n" : format_status(status, rig);
+  });
+}
+
+ExitStatus print_status(const Result<std::string>& text, const StatusArguments& arguments) {
   constexpr std::string_view kClearScreen = "\x1b[H\x1b[2J";
   if (arguments.watch && !arguments.json && ::isatty(STDOUT_FILENO) != 0) fmt::print(kClearScreen);
-  if (status)
-    fmt::print("{}", arguments.json ? serialize(status->json) + "\n" : format_status(*status, rig));
+  if (text) fmt::print("{}", *text);
   std::fflush(stdout);
-  if (status) return ExitStatus::kSuccess;
-  return report_failure(status.error().message);
+  if (text) return ExitStatus::kSuccess;
+  return report_failure(text.error().message);
 }
 
 Result<ExitStatus> run_status(const StatusArguments& arguments) {
@@ -58,10 +69,11 @@ Result<ExitStatus> run_status(const StatusArguments& arguments) {
     return report_failure("a cluster with 1 voter is never redundant; use --wait ready");
   }
   const ClusterClient client(*config);
-  if (!arguments.watch) return print_status(fetch_status(client, node, arguments), arguments, rig);
+  if (!arguments.watch)
+    return print_status(fetch_status_text(client, node, arguments, rig), arguments);
   const TerminationSignal termination;
   do {
-    print_status(fetch_status(client, node, arguments), arguments, rig);
+    print_status(fetch_status_text(client, node, arguments, rig), arguments);
   } while (!termination.wait_for(kWatchInterval));
   return ExitStatus::kSuccess;
 }
@@ -84,9 +96,12 @@ void add_status_command(CLI::App& program) {
       ->needs("--wait");
   command.add_flag("--watch", arguments->watch, "Repeat twice a second until interrupted")
       ->excludes("--wait");
+  command.add_flag("--layers", arguments->layers, "Show what each layer plays instead")
+      ->excludes("--wait", "--node");
   command.footer(R"(Examples:
   cuelock status --cluster rig
   cuelock status --watch
+  cuelock status --layers --watch
   cuelock status --node sink --json
   cuelock status --wait redundant --timeout 10)");
 }

@@ -255,6 +255,10 @@ Result<std::string> ClusterClient::export_show() const {
   return tl::unexpected(parse_successful_response(*response).error());
 }
 
+Result<boost::json::value> ClusterClient::fetch_layers() const {
+  return get_from_voter(get_route(Endpoint::kLayers).path).and_then(parse_successful_response);
+}
+
 Result<> ClusterClient::add_surface_groups(NameIndex& names) const {
   const auto show =
       get_from_voter(get_route(Endpoint::kShow).path).and_then(parse_successful_response);

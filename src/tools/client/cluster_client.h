@@ -62,6 +62,8 @@ class ClusterClient {
                                         Duration retry_duration = kDefaultRetryDuration) const;
   /// The loaded show as a show file, from the leader if there is one and it has the manifests.
   [[nodiscard]] Result<std::string> export_show() const;
+  /// The body of GET /v1/layers.
+  [[nodiscard]] Result<boost::json::value> fetch_layers() const;
   /// Adds the surface groups of the loaded show to `names`.
   [[nodiscard]] Result<> add_surface_groups(NameIndex& names) const;
 

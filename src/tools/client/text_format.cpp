@@ -177,6 +177,40 @@ std::string format_status(const NodeStatus& status, const Rig& rig) {
   return text;
 }
 
+std::string format_layers(const boost::json::value& json, const Rig& rig) {
+  const auto name_width = compute_name_width("SURFACE", rig);
+  const auto format_row = [&](const auto&... cells) {
+    return fmt::format("{1:{0}}  {2:>5}  {3:>9}  {4:>9}  {5:>7}  {6:>5}  {7:7}  {8}\n", name_width,
+                       cells...);
+  };
+  const auto format_seconds = [&](const boost::json::value& frames) {
+    const auto time = rig.frame_rate.get_frame_start(ShowFrame(frames.to_number<std::int64_t>()));
+    return fmt::format("{:.1f} s", time.time_since_epoch() / 1.0s);
+  };
+  const auto format_percentage = [](const boost::json::value& fraction) {
+    return fmt::format("{:.0f}%", fraction.to_number<double>() * 100);
+  };
+  std::string rows;
+  for (const auto& surface : json.at("surfaces").as_array()) {
+    for (const auto& layer : surface.at("layers").as_array()) {
+      const auto& remaining = layer.at("remaining_frames");
+      const auto* asset = layer.at("asset").if_string();
+      const auto* state = remaining == 0 ? "ended" : "playing";
+      rows += format_row(
+          std::string_view(surface.at("name").as_string()), layer.at("layer").to_number<int>(),
+          format_seconds(layer.at("position_frames")),
+          remaining.is_null() ? "loop" : format_seconds(remaining),
+          format_percentage(layer.at("opacity")), format_percentage(layer.at("level")),
+          layer.at("paused").as_bool() ? "paused" : state,
+          asset != nullptr ? std::string_view(*asset) : "(unknown)");
+    }
+  }
+  if (rows.empty()) return "Every layer is empty.\n";
+  return format_row("SURFACE", "LAYER", "POSITION", "REMAINING", "OPACITY", "LEVEL", "STATE",
+                    "CLIP") +
+         rows;
+}
+
 std::string format_media_status(const ClusterStatus& status, const Rig& rig) {
   constexpr std::string_view kFirstHeading = "PLAYER";
   const auto name_width = compute_name_width(kFirstHeading, rig);

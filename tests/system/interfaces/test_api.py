@@ -120,6 +120,55 @@ def test_transport_commands_move_the_playhead(cluster):
     assert (status["paused"], status["chase_armed"], status["refused_go"]) == (False, True, None)
 
 
+def test_layers_follow_the_released_cues(cluster):
+    def submit_actions(request_id, *actions, **fields):
+        actions = [{"surfaces": "surface-1"} | action for action in actions]
+        body = json.dumps({"request_id": request_id, "actions": actions} | fields)
+        status, reply = cluster.send_http_request("voter-0", "POST", "/v1/cues", body)
+        assert status == 200, reply
+        return reply["assigned_frame"]
+
+    def fetch_layers():
+        return fetch_response(cluster, VOTER, "get", "/v1/layers")[2]
+
+    assert cluster.run_command("status", "--layers").stdout == "Every layer is empty.\n"
+    submit_actions("later", {"type": "play", "layer": 9, "asset": "asset-0"}, delay_frames=36_000)
+    play_frame = submit_actions(
+        "now",
+        {"type": "play", "layer": 0, "asset": "asset-1", "loop": True},
+        {"type": "play", "layer": 2, "asset": "asset-2", "position_frames": 120},
+        {"type": "pause", "layer": 2},
+        {"type": "fade", "layer": 2, "opacity": 0.2, "duration_frames": 0},
+        {"type": "level", "layer": 2, "level": 0.6},
+        {"type": "play", "layer": 3, "asset": "asset-2", "position_frames": 599},
+    )
+    wait_until(lambda: fetch_layers()["surfaces"][1]["layers"], "the layers of the cue")
+    wait_until(lambda: fetch_layers()["show_frame"] > play_frame, "the end of the clip")
+
+    body = fetch_layers()
+    description = fetch_response(cluster, VOTER, "get", "/v1/openapi.json")[2]
+    validate_instance(body, {"$ref": "#/components/schemas/Layers"}, description)
+    assert body["surfaces"][0] == {"name": "surface-0", "layers": []}
+    defaults = {"asset": "asset-2", "opacity": 1, "level": 1, "paused": False}
+    loop_position = (body["show_frame"] - play_frame) % 600
+    assert body["surfaces"][1]["layers"] == [
+        defaults
+        | {"layer": 0, "asset": "asset-1"}
+        | {"position_frames": loop_position, "remaining_frames": None},
+        defaults
+        | {"layer": 2, "position_frames": 120, "remaining_frames": 480}
+        | {"opacity": 0.2, "level": 0.6, "paused": True},
+        defaults | {"layer": 3, "position_frames": 599, "remaining_frames": 0},
+    ]
+
+    def list_rows():
+        lines = cluster.run_command("status", "--layers").stdout.splitlines()
+        return [" ".join(line.split()) for line in lines]
+
+    expected_row = "surface-1 2 2.0 s 8.0 s 20% 60% paused asset-2"
+    wait_until(lambda: expected_row in list_rows(), "the row of the paused layer")
+
+
 def test_cues_address_the_surface_groups_of_a_loaded_show(cluster):
     text = """version = 1
         surface_groups = [{ name = "right", surfaces = "surface-1" }]

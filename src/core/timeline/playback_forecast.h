@@ -1,0 +1,22 @@
+#pragma once
+
+#include "timeline/cue_schedule.h"
+
+namespace cuelock {
+
+/// A copy of all that determines the layers on `frame`, so that another thread can evaluate them.
+struct PlaybackForecast {
+  ShowFrame frame;
+  LogIndex release_index;
+  /// The state of a SnapshotBuilder that has read up to `read_index`.
+  CueSchedule schedule;
+  RequestQueue unsettled;
+  LogIndex read_index;
+  /// The entries after `read_index`, up to `release_index`.
+  std::vector<LogEntry> entries;
+
+  /// Decodes `entries` and executes the released cues up to `frame`.
+  [[nodiscard]] PlaybackState compute_state() const;
+};
+
+}  // namespace cuelock
