@@ -113,6 +113,13 @@ Result<> replay_segment(const Segment& segment, StoredLog& stored,
       break;
     }
     stored.hard_state.apply_record(record->hard_state);
+    auto& bounds = stored.clock_bounds;
+    if (const auto& bound = record->hard_state.clock_bound; bound.wall_origin) {
+      if (!bounds.empty() && bounds.back().era == bound.era &&
+          bounds.back().wall_origin == bound.wall_origin)
+        bounds.pop_back();
+      bounds.push_back(bound);
+    }
     stored.writer = record->writer;
     stored.log.truncate_after(record->slice.previous.index);
     stored.log.merge_slice(record->slice);

@@ -42,6 +42,8 @@ struct StoredLog {
   /// If `damaged`: the tail's segment has only zeros from this block boundary on.
   std::uint64_t damage_end_offset = 0;
   std::size_t compacted_segment_count = 0;
+  /// The last bound with each wall origin, in order. A compacted segment has only its last one.
+  std::vector<ClockBound> clock_bounds;
 };
 
 [[nodiscard]] std::filesystem::path get_segment_path(const std::filesystem::path& data_directory,

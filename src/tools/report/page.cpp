@@ -10,6 +10,7 @@
 #include "api/reply_json.h"
 #include "base/invariant.h"
 #include "report/plot.h"
+#include "report/wall_clock.h"
 #include "verify/miss_format.h"
 #include "verify/report_format.h"
 
@@ -199,6 +200,36 @@ struct PageEncoder {
             {"value_marks", encode_list(plot.value_marks, encode_mark)}};
   }
 
+  /// Empty if the time of day of `frame` is unknown.
+  [[nodiscard]] std::string format_wall_clock(ShowFrame frame, std::string_view pattern) const {
+    const auto time = find_wall_time(summary.clock_bounds, rig.frame_rate.get_frame_start(frame));
+    return time ? format_wall_time(*time, pattern) : "";
+  }
+
+  [[nodiscard]] Object encode_overview() const {
+    const auto first_tick = verification.ticks.first_tick.value_or(axis.first_frame);
+    const auto encode_event = [&](const ShowEvent& event) {
+      const auto frame = event.is_lower_bound ? std::max(event.frame, first_tick) : event.frame;
+      const auto time_of_day = format_wall_clock(frame, "%T");
+      return Object{{"time_of_day", time_of_day},
+                    {"has_time_of_day", !time_of_day.empty()},
+                    {"time", axis.format_time(frame)},
+                    {"is_lower_bound", event.is_lower_bound},
+                    {"description", event.description}};
+    };
+    const auto events = summary.events.list_events(verification, rig);
+    const auto format_date = [&](ShowFrame frame) {
+      const auto date = format_wall_clock(frame, "%A %F, %T %Z");
+      return date.empty() ? "an unknown date and time" : date;
+    };
+    const auto& show_name = summary.events.get_show_name();
+    return {{"show_name", show_name.empty() ? "Unnamed show" : show_name},
+            {"start", format_date(first_tick)},
+            {"end", format_date(axis.last_frame)},
+            {"events", encode_list(events, encode_event)},
+            {"truncated", summary.events.is_truncated(verification)}};
+  }
+
   [[nodiscard]] Object encode_page() const {
     const TickFigures& ticks = verification.ticks;
     const MissFigures& misses = verification.misses;
@@ -223,6 +254,7 @@ struct PageEncoder {
     };
     return {{"performance_number", fmt::to_string(summary.performance.number)},
             {"performance_name", summary.performance.name},
+            {"overview", encode_overview()},
             {"duration", axis.format_time(axis.last_frame + 1)},
             {"first_frame", fmt::to_string(axis.first_frame.value)},
             {"last_frame", fmt::to_string(axis.last_frame.value)},

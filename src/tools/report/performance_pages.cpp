@@ -1,5 +1,7 @@
 #include "report/performance_pages.h"
 
+#include <deque>
+
 #include "report/page.h"
 #include "verify/checks/log_checks.h"
 #include "verify/performances.h"
@@ -17,24 +19,37 @@ Result<std::vector<PerformancePage>> render_performance_pages(const ClusterConfi
   if (!logs) return tl::unexpected(logs.error());
   const auto performances = verify::list_performances(*logs);
   const report::CueLabels labels(verify::select_authoritative_log(*logs));
+  std::deque<report::PerformanceSummary> summaries;
+  for (const RecordedPerformance& performance : performances) {
+    if (number && performance.number != *number) continue;
+    summaries.push_back({.performance = performance, .clock_bounds = logs->clock_bounds});
+    summaries.back().events.read_log(verify::select_authoritative_log(*logs), performance,
+                                     config.rig);
+  }
   *logs = {};  // The verifier reads its own copy.
 
   std::vector<PerformancePage> pages;
-  for (const RecordedPerformance& performance : performances) {
-    if (number && performance.number != *number) continue;
-    report::PerformanceSummary summary{performance};
-    const auto verification = verify_recording(
-        config, {.observe_tick = [&](const ClosedTick& tick) { summary.add_tick(tick); },
-                 .observe_request =
-                     [&](const verify::LoggedRequest& logged) {
-                       // The rig's lead_frames may have changed since the performance.
-                       const auto& stamped = logged.stamped;
-                       summary.add_request(logged,
-                                           stamped.request.is_immediate()
-                                               ? stamped.requested_frame - stamped.received_frame
-                                               : config.rig.lead_frames);
-                     },
-                 .performance = performance.number});
+  for (; !summaries.empty(); summaries.pop_front()) {
+    report::PerformanceSummary& summary = summaries.front();
+    const RecordedPerformance& performance = summary.performance;
+    const auto verification =
+        verify_recording(config, {.observe_tick =
+                                      [&](const ClosedTick& tick) {
+                                        summary.add_tick(tick);
+                                        summary.events.add_tick(tick, config.rig);
+                                      },
+                                  .observe_request =
+                                      [&](const verify::LoggedRequest& logged) {
+                                        summary.events.add_request(logged, config.rig);
+                                        // The rig's lead_frames may have changed since the
+                                        // performance.
+                                        const auto& stamped = logged.stamped;
+                                        summary.add_request(logged, stamped.request.is_immediate()
+                                                                        ? stamped.requested_frame -
+                                                                              stamped.received_frame
+                                                                        : config.rig.lead_frames);
+                                      },
+                                  .performance = performance.number});
     if (!verification) return tl::unexpected(verification.error());
     if (verification->lacks_earlier_frame_logs && verification->ticks.tick_count == 0) continue;
 

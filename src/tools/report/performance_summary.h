@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "report/show_events.h"
 #include "report/time_series.h"
 #include "verify/evidence.h"
 #include "verify/log_interpreter.h"
@@ -38,6 +39,9 @@ struct PerformanceSummary {
   RequestTable transport_commands;
   std::map<RefusalReason, std::int64_t> refusal_counts;
   std::int64_t muted_tick_count = 0;
+  ShowEventCollector events;
+  /// ClusterLogs::clock_bounds.
+  std::vector<ClockBound> clock_bounds;
 
   void add_tick(const ClosedTick& tick);
   void add_request(const verify::LoggedRequest& logged, std::int64_t lead_frames);

@@ -9,6 +9,7 @@
 
 #include "model/devices.h"
 #include "model/log.h"
+#include "model/message.h"
 #include "model/reply.h"
 #include "model/request.h"
 #include "model/status.h"
@@ -58,6 +59,8 @@ struct ClientHistory {
 struct ClusterLogs {
   std::vector<Log> voters;  ///< Indexed by NodeId.
   std::vector<Log> sinks;   ///< Indexed by Rig::get_sink_index; may be shorter.
+  /// StoredLog::clock_bounds of each log in turn.
+  std::vector<ClockBound> clock_bounds;
 };
 
 /// The XXH3-64 of one media frame.

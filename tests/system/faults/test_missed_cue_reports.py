@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import time
 
@@ -114,6 +115,9 @@ def test_each_missed_cue_is_reported_with_its_cause(start_controlled_cluster):
     table = page.partition('<section id="missed">')[2].partition("</section>")[0]
     assert table.count("<tr><td>") == 3
     assert all(text in table for text in ("no-players", "no-sink", "Finale"))
+    events = page.partition('<section id="events">')[2].partition("</section>")[0]
+    assert re.search(r"<b>\d\d:\d\d:\d\d</b>, every surface black for .* s: no sink", events)
+    assert "time of day unknown" not in events
 
 
 def test_sink_logs_a_bounded_part_of_a_missed_burst(start_controlled_cluster):

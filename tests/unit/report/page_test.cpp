@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "report/wall_clock.h"
 #include "support/core_fixtures.h"
 #include "wire/operation_codec.h"
 
@@ -40,6 +41,58 @@ TEST_F(ReportPage, OutageReplacesTheMissingTicksOfAClockThatStoodStill) {
   EXPECT_THAT(render_html(), Not(HasSubstr("Missing ticks")));
   verification.ticks.gaps[0].min_outage.reset();
   EXPECT_THAT(render_html(), HasSubstr("Missing ticks"));
+}
+
+TEST(WallClock, TimeUsesTheOriginOfItsEra) {
+  const std::vector<ClockBound> bounds{
+      {.era = ShowTime(10s), .limit = ShowTime(25s), .wall_origin = WallTime(1000s)},
+      {.era = ShowTime(20s), .limit = ShowTime(30s), .wall_origin = WallTime(5000s)},
+      {.era = ShowTime(20s), .limit = ShowTime(40s), .wall_origin = WallTime(5001s)}};
+  EXPECT_EQ(find_wall_time(bounds, ShowTime(5s)), std::nullopt);
+  EXPECT_EQ(find_wall_time(bounds, ShowTime(15s)), WallTime(1015s));
+  EXPECT_EQ(find_wall_time(bounds, ShowTime(20s)), WallTime(1020s));
+  EXPECT_EQ(find_wall_time(bounds, ShowTime(22s)), WallTime(5022s));
+  EXPECT_EQ(find_wall_time(bounds, ShowTime(35s)), WallTime(5036s));
+  EXPECT_EQ(find_wall_time(bounds, ShowTime(45s)), std::nullopt);
+}
+
+TEST_F(ReportPage, EventsHaveTheTimeOfDayIfTheRecordingHasIt) {
+  const auto rig = fixtures::make_rig();
+  const auto player = rig.get_player(SurfaceId(1), 0);
+  for (ShowFrame tick(600); tick < ShowFrame(840); ++tick) {
+    summary.events.add_tick({.tick = tick,
+                             .records = {{.player = player, .verdict = Verdict::kLate}},
+                             .muted = tick >= ShowFrame(720)},
+                            rig);
+  }
+  verification.ticks.blank_intervals = {{SurfaceId(0), ShowFrame(600), 240},
+                                        {SurfaceId(1), ShowFrame(600), 240}};
+  const auto event =
+      fmt::format("</b>, {} black for 4.0 s: both players were down", rig.surfaces[0].name);
+  EXPECT_THAT(render_html(),
+              AllOf(HasSubstr("0:00:10 from the start (time of day unknown)" + event),
+                    HasSubstr(rig.surfaces[1].name + " black for 4.0 s: no player delivered"),
+                    HasSubstr("outputs muted for 2.0 s"), HasSubstr("an unknown date")));
+
+  const WallTime origin(1'800'000'000s);
+  summary.clock_bounds = {{.limit = ShowTime(1h), .wall_origin = origin}};
+  EXPECT_THAT(render_html(), AllOf(HasSubstr(format_wall_time(origin + 10s, "%T") + event),
+                                   HasSubstr(" 2027-01-1"), Not(HasSubstr("time of day unknown"))));
+}
+
+TEST_F(ReportPage, EventsIncludeReplacementsExclusionsAndServiceChanges) {
+  const auto rig = fixtures::make_rig();
+  const ShowPart part{.is_last = true, .fragment = {.name = "Arena"}};
+  log.append_entry(encode_entry(Term(1), StampedRequest{{.command = part}, ShowFrame(120)}));
+  log.append_entry(encode_entry(Term(1), HostAssignment{NodeId(1), 1, "spare-0"}));
+  summary.events.read_log(log, summary.performance, rig);
+  summary.events.add_request({.stamped = {{.command = ServiceChange{SurfaceId(0)}}}}, rig);
+  verification.exclusions = {{"sink-1", LogIndex(1), ShowFrame(60), ShowFrame(240)}};
+  EXPECT_THAT(render_html(),
+              AllOf(HasSubstr("<b>Arena</b>"), HasSubstr("After 0:00:02"),
+                    HasSubstr("voter-1 replaced: it moved to spare-0"),
+                    HasSubstr("sink-1 excluded for 3.0 s"),
+                    HasSubstr(rig.surfaces[0].name + " taken out of service automatically")));
 }
 
 TEST_F(ReportPage, UserTextIsEscaped) {

@@ -8,7 +8,7 @@
 namespace cuelock {
 namespace {
 
-Result<Log> read_node_log(const NodeConfig& node, DamageList& damage) {
+Result<StoredLog> read_node_log(const NodeConfig& node, DamageList& damage) {
   const SegmentDirectory segments(node.data_directory);
   auto stored = load_log(segments);
   // A running node that starts a segment between two reads looks damaged to that pass.
@@ -19,7 +19,7 @@ Result<Log> read_node_log(const NodeConfig& node, DamageList& damage) {
     damage.push_back(fmt::format("{}: the record at byte {} is damaged or missing",
                                  segments.get_path(number).string(), offset));
   }
-  return std::move(stored->log);
+  return stored;
 }
 
 /// The logs of a running cluster are copied one after another, the sink's first. A later copy may
@@ -62,9 +62,10 @@ Result<ClusterLogs> read_cluster_logs(const ClusterConfig& config, DamageList& d
   ClusterLogs logs;
   for (const NodeConfig& node : config.nodes) {
     if (node.role == Role::kPlayer) continue;
-    auto log = read_node_log(node, damage);
-    if (!log) return tl::unexpected(log.error());
-    (node.role == Role::kSink ? logs.sinks : logs.voters).push_back(std::move(*log));
+    auto stored = read_node_log(node, damage);
+    if (!stored) return tl::unexpected(stored.error());
+    std::ranges::copy(stored->clock_bounds, std::back_inserter(logs.clock_bounds));
+    (node.role == Role::kSink ? logs.sinks : logs.voters).push_back(std::move(stored->log));
   }
   if (config.profile == DirectoryProfile::kArchive) truncate_to_common_time(logs);
   return logs;
