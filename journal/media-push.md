@@ -28,6 +28,33 @@ The leader has no media, so it cannot compute a version id, and a log entry woul
 The operator's machine allocates, under a reservation at a majority of the voters. A plain compare-and-set at the end was the first idea:
 a loser's record on a minority then has the same number as the winner's, and the next push cannot tell them apart. Reserving first fixes that.
 
+## Attempts to break the reservation
+
+A second reader tried the protocol on a local cluster of 3 voters, 4 players and a spare, each with its own directory. Each fix has a
+test in `MediaPushTest` that failed before it.
+
+| Fault | Fix |
+| --- | --- |
+| Of two overlapping pushes both succeeded, and the later one lacked the earlier one's clip: no host had that version yet, so it counted as interrupted. 10 pairs lost 5 of 15 acknowledged clips. | After its transfer a push asks a majority whether a higher number was granted. 10 pairs then lost 0 of 10; one of each pair failed. Storing the record again would also have failed after a voter's restart. |
+| A restarted voter granted a number twice, and accepted both records, so one index could name two clips. | The grant is on disk. |
+| With every player and spare off, the push succeeded, although hosts catch up only from each other. | It fails. |
+| A repeated `--remove` was refused once its first attempt had installed the version, so it could not resume. | A name that has an index is accepted. |
+| After `rollback --asset` and `rollback`, the next push built on the undone version. | Such a record never waits for its activation. [A similar case is open](bugs/rolled-back-push-returns.md). |
+| A push reused the index of a deleted staged version. | It also reads `versions/manifest.toml`. |
+
+These held, each run once with the fixes. No acknowledged clip was lost, each index had one name in all manifests, and the players' files were equal:
+
+- 16 pushes killed after 0 to 600 ms and repeated from either of two machines. A clip of the active version stayed intact.
+- Pushes from new machines with one voter down, restarted, erased, or replaced by the spare while a second was down. Without a majority the push fails.
+- A player that was off for four versions.
+- Media from `media stage` without `history.toml` and `manifest.toml`, as 0.1.0 left it, followed by a push, `--remove`, `rollback --asset` and another push.
+
+Not tried: the binary of an earlier release, and erasing or replacing a voter during a push. By reading, these remain:
+
+- An erased or replaced voter has forgotten its grant. If the others that granted it are unreachable, a number can be granted twice.
+- An acknowledged version that is not active is left out if every machine that has it is off. The voters cannot tell that from its deletion.
+- `--activate` is a separate request after the check, so a push that begins and activates in between is superseded.
+
 ## Hashes
 
 Replacing XXH3 in the chunk table would have changed every version id, and put SHA-256 (1.0 GB/s a core here) on the frame thread. So manifests

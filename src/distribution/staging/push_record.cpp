@@ -6,11 +6,13 @@
 #include "config/directory_listing.h"
 #include "config/manifest_file.h"
 #include "config/media_versions.h"
+#include "parsing/table_reader.h"
 
 namespace cuelock {
 namespace {
 
 constexpr std::array<char, 16> kRecordMagic{"cuelock-push-1\n"};
+constexpr std::int64_t kGrantFileVersion = 1;
 
 /// The ContentId of each asset follows, then the text of manifest.toml, then the SHA-256 digest of
 /// all that.
@@ -31,6 +33,18 @@ std::filesystem::path get_record_path(const ClusterConfig& config, std::uint64_t
                                       MediaVersion version) {
   return get_records_directory(config) /
          fmt::format("{}.{}", format_media_version(version), sequence);
+}
+
+/// The voters of one machine share the directory.
+std::filesystem::path get_grant_path(const ClusterConfig& config, NodeId endpoint) {
+  return get_records_directory(config) / (config.get_node(endpoint).name + ".toml");
+}
+
+void write_records_file(const std::filesystem::path& path, std::string_view bytes) {
+  std::filesystem::create_directories(path.parent_path());
+  write_file(path, bytes);
+  for (const auto& directory : {path.parent_path(), path.parent_path().parent_path()})
+    sync_parent_directory(directory);
 }
 
 std::string compute_checksum(std::string_view bytes) {
@@ -104,14 +118,25 @@ void write_push_record(const ClusterConfig& config, const PushRecord& record) {
   const auto path = get_record_path(config, record.sequence, version);
   const std::string bytes = encode_push_record(record);
   if (read_file(path, kMaxPushRecordBytes) == bytes) return;
-  std::filesystem::create_directories(path.parent_path());
-  write_file(path, bytes);
-  for (const auto& directory : {path.parent_path(), path.parent_path().parent_path()})
-    sync_parent_directory(directory);
+  write_records_file(path, bytes);
   for (const auto& [sequence, recorded_version] : list_push_records(config)) {
     if (recorded_version == version && sequence < record.sequence)
       std::filesystem::remove(get_record_path(config, sequence, version));
   }
+}
+
+std::uint64_t read_highest_sequence(const ClusterConfig& config, NodeId endpoint) {
+  std::uint64_t granted = 0;
+  std::ignore = read_toml_file(
+      get_grant_path(config, endpoint), kGrantFileVersion,
+      [&](const TableReader& root) { granted = root.get_integer("sequence", {1, INT64_MAX}); });
+  const auto records = list_push_records(config);
+  return std::max(granted, records.empty() ? 0 : records.rbegin()->first);
+}
+
+void write_granted_sequence(const ClusterConfig& config, NodeId endpoint, std::uint64_t sequence) {
+  write_records_file(get_grant_path(config, endpoint),
+                     fmt::format("version = {}\nsequence = {}\n", kGrantFileVersion, sequence));
 }
 
 }  // namespace cuelock

@@ -22,6 +22,7 @@ struct PushRecord {
   /// Orders the pushes of a cluster. A majority of the voters grants each number once.
   std::uint64_t sequence = 0;
   /// At the time of the push. While it is unchanged, the version is waiting for its activation.
+  /// Zeros for the rollback of an asset, which never waits.
   ActivationState activation;
   /// The version whose other assets it keeps.
   MediaVersion base_version;
@@ -40,5 +41,10 @@ struct PushRecord {
                                                   MediaVersion version);
 /// Replaces earlier records of the same version. Throws std::system_error.
 void write_push_record(const ClusterConfig& config, const PushRecord& record);
+
+/// The highest sequence number that `endpoint` has granted or has a record of, or 0.
+[[nodiscard]] std::uint64_t read_highest_sequence(const ClusterConfig& config, NodeId endpoint);
+/// Throws std::system_error.
+void write_granted_sequence(const ClusterConfig& config, NodeId endpoint, std::uint64_t sequence);
 
 }  // namespace cuelock

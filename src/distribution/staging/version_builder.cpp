@@ -126,7 +126,9 @@ std::vector<SkippedFile> VersionBuilder::add_files(const SourceFiles& files,
 
 Result<> VersionBuilder::remove_asset(const std::string& name) {
   const std::string normalized = normalize_unicode(name);
-  if (contents_.erase(normalized) > 0) return {};
+  contents_.erase(normalized);
+  // The base of a repeated command may be the version of its first attempt.
+  if (std::ranges::find(names_, normalized) != names_.end()) return {};
   return make_error("version {} has no asset {:?}; see `cuelock media list`",
                     format_media_version(base_->get_version()), name);
 }

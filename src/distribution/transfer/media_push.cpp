@@ -1,6 +1,7 @@
 #include "transfer/media_push.h"
 
 #include "config/endpoints.h"
+#include "config/manifest_file.h"
 #include "config/media_versions.h"
 #include "transfer/push_reservation.h"
 #include "transfer/version_sender.h"
@@ -64,6 +65,9 @@ class Pusher {
     const auto local_versions = list_media_versions(config_);
     if (const auto manifest = read_version_manifest(config_, local_versions.back()))
       builder.reserve_indexes(*manifest);
+    // It has the indexes of staged versions that are deleted or not the newest.
+    if (const auto catalogue = read_manifest_file(config_.directory / kVersionsDirectoryName))
+      builder.reserve_indexes(*catalogue);
     for (const std::string& name : request_.removed_assets) {
       if (auto removal = builder.remove_asset(name); !removal)
         return tl::unexpected(removal.error());
@@ -76,7 +80,8 @@ class Pusher {
 
     BuiltVersion built = builder.build_version(report_progress_);
     built.record.sequence = reservation_.get_sequence();
-    built.record.activation = request_.activation;
+    // `media rollback` can restore the state before an asset's rollback, which must not return.
+    if (request_.restored_assets.empty()) built.record.activation = request_.activation;
     result.version = built.record.manifest.compute_version();
     result.changes = built.changes;
     if (result.version == config_.rig.media_version) {
@@ -86,6 +91,7 @@ class Pusher {
     }
     PieceStore store(std::move(built.record));
     result.hosts = distribute_version(store, built.source_paths);
+    reservation_.check_is_latest();
     return result;
   }
 
@@ -163,6 +169,12 @@ class Pusher {
     publish_media_version(config_, store.get_version());
     auto hosts = sender->wait_for_hosts(report_progress_);
     sender.reset();
+    // Hosts catch up only from each other.
+    if (std::ranges::count(hosts, PushState::kUnreachable, &PushHost::state) == std::ssize(hosts)) {
+      throw std::runtime_error(
+          fmt::format("no player or spare is reachable ({}); start one, and run it again",
+                      hosts.front().error));
+    }
     // These come last, because a player that shares their directory would find an incomplete
     // version.
     sender.emplace(config_, open_stream_, store, config_.rig.list_voters_and_sinks(), 0);

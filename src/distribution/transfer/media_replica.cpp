@@ -150,9 +150,11 @@ std::uint64_t MediaReplica::update_reservation(const PushMessage& request) {
     if (record.sequence == reserved_sequence_) write_push_record(config_, record);
     return reserved_sequence_;
   }
-  const auto records = list_push_records(config_);
-  const auto highest = std::max(reserved_sequence_, records.empty() ? 0 : records.rbegin()->first);
-  if (request.header.sequence > highest) reserved_sequence_ = request.header.sequence;
+  const auto highest = std::max(reserved_sequence_, read_highest_sequence(config_, endpoint_));
+  if (request.header.sequence > highest) {
+    write_granted_sequence(config_, endpoint_, request.header.sequence);
+    reserved_sequence_ = request.header.sequence;
+  }
   return highest;
 }
 

@@ -43,7 +43,7 @@ class MediaReplica {
   std::counting_semaphore<> upload_slots_{kMaxUploadCount};
 
   std::mutex mutex_;
-  /// It need not survive a restart, because kAccept requires the same number.
+  /// The number that this process has granted last, which kAccept requires.
   std::uint64_t reserved_sequence_ = 0;
   /// The version that the operator is installing.
   std::weak_ptr<const PieceStore> incoming_store_;

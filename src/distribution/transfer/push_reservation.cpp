@@ -19,8 +19,7 @@ std::uint64_t exchange_sequence(SecureStream& stream, PushVerb verb, std::uint64
 
 PushReservation::PushReservation(const ClusterConfig& config, const StreamOpener& open_stream)
     : config_(config), open_stream_(open_stream) {
-  for (const NodeId voter : config.rig.list_nodes(Role::kVoter))
-    voters_.push_back(get_assigned_endpoint(config, config.hosts, voter));
+  select_all_voters();
   // Voters that were all installed anew have no records.
   const auto local_records = list_push_records(config);
   if (!local_records.empty()) {
@@ -56,6 +55,20 @@ void PushReservation::commit_record(const PushRecord& record) {
     if (exchange_sequence(stream, PushVerb::kAccept, sequence_, bytes) != sequence_)
       throw std::runtime_error("another push has begun, or the voter has restarted");
   });
+}
+
+void PushReservation::check_is_latest() {
+  select_all_voters();
+  ask_voters([&](SecureStream& stream) {
+    if (exchange_sequence(stream, PushVerb::kReserve, 0) > sequence_)
+      throw std::runtime_error("another push has begun, and may lack these changes");
+  });
+}
+
+void PushReservation::select_all_voters() {
+  voters_.clear();
+  for (const NodeId voter : config_.rig.list_nodes(Role::kVoter))
+    voters_.push_back(get_assigned_endpoint(config_, config_.hosts, voter));
 }
 
 void PushReservation::ask_voters(const std::function<void(SecureStream&)>& exchange) {

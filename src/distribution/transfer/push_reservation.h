@@ -19,8 +19,12 @@ class PushReservation {
   }
   /// Fails if another push has begun since the constructor.
   void commit_record(const PushRecord& record);
+  /// The same, after the transfer: a push that began during it may have found no host with this
+  /// version, and left out its changes. Any majority of the voters may answer.
+  void check_is_latest();
 
  private:
+  void select_all_voters();
   /// Calls `exchange` for each of `voters_` in parallel, and drops those for which it throws.
   /// Fails unless a majority remains.
   void ask_voters(const std::function<void(SecureStream&)>& exchange);

@@ -12,6 +12,7 @@ import pytest
 from checker.playback import hash_staged_frames
 from harness import faults, media, namespace
 from harness.cluster import BINARY, Cluster, run_cuelock
+from harness.known_bugs import assert_bug_absent, expect_known_bug
 from harness.operator_commands import run_request
 from harness.two_networks import BridgedCluster
 from harness.waiting import wait_until
@@ -141,6 +142,20 @@ def test_hosts_that_were_off_or_full_catch_up(rig):
     wait_until(lambda: all(path.exists() for path in expected_paths), "the spare and the voter")
     initial_content = (cluster.get_media_directory(full_player) / "asset-3.media").read_bytes()
     rig.assert_content(version, {"song": contents["song.mov"], "asset-3": initial_content})
+
+
+@expect_known_bug("rolled-back-push-returns")
+def test_version_that_was_rolled_back_twice_is_not_the_next_base(cluster_directory):
+    with closing(Cluster(cluster_directory, surface_count=1, voter_count=1)) as cluster:
+        rig = Rig(cluster)
+        rig.start_nodes()
+        for _ in range(2):
+            version = rig.push_files({"song.mov": b"song"})["version"]
+            media.wait_for_staged_version(cluster, version)
+            assert run_request(cluster, "media", "activate", version)["status"] == "acknowledged"
+            assert run_request(cluster, "media", "rollback")["status"] == "acknowledged"
+        base_version = rig.push_files({"intro.mov": b"intro"})["base_version"]
+        assert_bug_absent(base_version != version, f"version {version} is the base again")
 
 
 def test_push_uses_the_second_network_while_the_first_is_down(cluster_directory):

@@ -12,6 +12,7 @@
 namespace cuelock {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
@@ -52,12 +53,33 @@ class MediaPushTest : public StagingFixture {
                       endpoint, resolver.get_address(endpoint), open_stream);
   }
 
-  PushResult push_source() {
-    const PushRequest request{
-        .source_directory = source,
-        .files = scan_source_directory(source, {}, config.rig.frame_rate).value().files,
-        .activation = {config.rig.media_version}};
+  PushRequest make_request() {
+    return {.source_directory = source,
+            .files = scan_source_directory(source, {}, config.rig.frame_rate).value().files,
+            .activation = {config.rig.media_version}};
+  }
+
+  /// Adds a file to the source directory, and returns a request for only that asset.
+  PushRequest make_asset_request(const std::string& name) {
+    add_source(name + ".mov", 100);
+    PushRequest request = make_request();
+    std::erase_if(request.files, [&](const auto& entry) { return entry.first != name; });
+    return request;
+  }
+
+  PushResult push_request(const PushRequest& request) {
     return push_media(config, players[0], request, open_stream, ignore_progress).value();
+  }
+
+  PushResult push_source() { return push_request(make_request()); }
+
+  /// The names of the assets that have a file, indexed by AssetId; empty for the others.
+  std::vector<std::string> list_asset_names(MediaVersion version) {
+    const Manifest manifest = read_version_manifest(config, version).value();
+    std::vector<std::string> names;
+    for (const MediaAsset& asset : manifest.assets)
+      names.push_back(asset.size > 0 ? asset.name : "");
+    return names;
   }
 
   PushRecord make_record(const PushReservation& reservation) {
@@ -114,6 +136,82 @@ TEST_F(MediaPushTest, RestartedVoterRefusesAReservationThatItHasForgotten) {
   start_host(NodeId(0));
   EXPECT_THAT([&] { reservation.commit_record(make_record(reservation)); },
               ThrowsMessage<std::runtime_error>(HasSubstr("only 0 of 1 voters")));
+}
+
+TEST_F(MediaPushTest, RestartedVoterDoesNotGrantASequenceNumberTwice) {
+  PushReservation first(config, open_stream);
+  start_host(NodeId(0));
+  PushReservation second(config, open_stream);
+  EXPECT_GT(second.get_sequence(), first.get_sequence());
+  second.commit_record(make_record(second));
+  EXPECT_THROW(first.commit_record(make_record(first)), std::runtime_error);
+}
+
+TEST_F(MediaPushTest, PushFailsIfAnotherBeginsBeforeAnyHostHasItsVersion) {
+  const auto second_directory = root.get_path() / "second-operator";
+  std::filesystem::copy(config.directory, second_directory,
+                        std::filesystem::copy_options::recursive);
+  const ClusterConfig second_config = load_cluster_config(second_directory).value();
+  const PushRequest first = make_asset_request("first");
+  const PushRequest second = make_asset_request("second");
+  std::once_flag second_push_flag;
+  const StreamOpener open_after_second_push = [&](NodeId endpoint, const StopSignal& stop) {
+    if (endpoint != NodeId(0)) {
+      std::call_once(second_push_flag, [&] {
+        EXPECT_TRUE(push_media(second_config, players[0], second, open_stream, ignore_progress));
+      });
+    }
+    return open_stream(endpoint, stop);
+  };
+  EXPECT_THAT(
+      [&] {
+        return push_media(config, players[0], first, open_after_second_push, ignore_progress);
+      },
+      ThrowsMessage<std::runtime_error>(HasSubstr("another push has begun")));
+  EXPECT_THAT(list_asset_names(push_request(first).version),
+              ElementsAre("asset-0", "asset-1", "first", "second"));
+}
+
+TEST_F(MediaPushTest, VoterRestartDuringTheTransferDoesNotFailThePush) {
+  std::once_flag restart_flag;
+  const StreamOpener open_after_restart = [&](NodeId endpoint, const StopSignal& stop) {
+    if (endpoint != NodeId(0)) std::call_once(restart_flag, [&] { start_host(NodeId(0)); });
+    return open_stream(endpoint, stop);
+  };
+  EXPECT_TRUE(push_media(config, players[0], make_asset_request("clip"), open_after_restart,
+                         ignore_progress));
+}
+
+TEST_F(MediaPushTest, PushFailsIfNoHostCanSupplyItsVersion) {
+  for (const NodeId player : players) hosts.erase(player);
+  EXPECT_THAT([&] { push_request(make_asset_request("clip")); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("no player or spare")));
+}
+
+TEST_F(MediaPushTest, RemovalCanBeRepeated) {
+  PushRequest request{.removed_assets = {"asset-0"}, .activation = {config.rig.media_version}};
+  const MediaVersion version = push_request(request).version;
+  EXPECT_EQ(push_request(request).version, version);
+  request.removed_assets = {"unknown"};
+  EXPECT_FALSE(push_media(config, players[0], request, open_stream, ignore_progress));
+}
+
+TEST_F(MediaPushTest, UndoneAssetRollbackIsNotTheBaseOfTheNextPush) {
+  const MediaVersion first = push_request(make_asset_request("song")).version;
+  write_file(source / "song.mov", "new content");
+  const MediaVersion second = push_source().version;
+  // `media rollback` restores this state after the activation of the asset's rollback.
+  const ActivationState activation{second, first};
+  ASSERT_EQ(push_request({.restored_assets = {"song"}, .activation = activation}).version, first);
+  EXPECT_EQ(push_request({.activation = activation}).base_version, second);
+}
+
+TEST_F(MediaPushTest, PushKeepsTheIndexOfADeletedStagedVersion) {
+  add_source("staged.mov", 100);
+  const MediaVersion staged = stage_source().value().manifest.compute_version();
+  std::filesystem::remove_all(get_version_directory(config, config.directory, staged));
+  EXPECT_THAT(list_asset_names(push_request(make_asset_request("pushed")).version),
+              ElementsAre("asset-0", "asset-1", "", "pushed"));
 }
 
 }  // namespace
