@@ -46,10 +46,11 @@ These held, each run once with the fixes. No acknowledged clip was lost, each in
 
 - 16 pushes killed after 0 to 600 ms and repeated from either of two machines. A clip of the active version stayed intact.
 - Pushes from new machines with one voter down, restarted, erased, or replaced by the spare while a second was down. Without a majority the push fails.
+- During the transfer: one voter erased, all three restarted, and one replaced by the spare. Each push succeeded.
 - A player that was off for four versions.
 - Media from `media stage` without `history.toml` and `manifest.toml`, as 0.1.0 left it, followed by a push, `--remove`, `rollback --asset` and another push.
 
-Not tried: the binary of an earlier release, and erasing or replacing a voter during a push. By reading, these remain:
+Not tried: the binary of an earlier release, and erasing or replacing a voter between its grant and the commit. By reading, these remain:
 
 - An erased or replaced voter has forgotten its grant. If the others that granted it are unreachable, a number can be granted twice.
 - An acknowledged version that is not active is left out if every machine that has it is off. The voters cannot tell that from its deletion.
