@@ -107,6 +107,16 @@ interface Show {
   lists: { name: string; timecode_source: string | null; cues: ShowCue[] }[];
 }
 
+interface LayerState {
+  asset: string | null;
+  remaining_frames: number | null;
+  paused: boolean;
+}
+
+interface Layers {
+  surfaces: { layers: LayerState[] }[];
+}
+
 interface CommandResult {
   status: "acknowledged" | "refused" | "unconfirmed";
   reason?: string;

@@ -15,6 +15,7 @@ import { renderHeader } from "./header.js";
 import { renderHealth } from "./health.js";
 import { loadIdentity, reloadWithToken } from "./identity.js";
 import { bindShortcuts } from "./keyboard.js";
+import { LayerCache } from "./layer_cache.js";
 import { PerformanceControls } from "./performance_controls.js";
 import { guardReloads } from "./reload_guard.js";
 import { ShowCache } from "./show_cache.js";
@@ -73,6 +74,7 @@ function startConsole(token, consoleName) {
   /** @type {CommandSender} */
   const sender = new CommandSender(connection, consoleName);
   const showCache = new ShowCache();
+  const layerCache = new LayerCache();
   const decisionLog = new DecisionLog();
   const cueList = new CueList(sender, decisionLog, requestRender);
   const wall = new SurfaceWall(requestRender);
@@ -91,7 +93,7 @@ function startConsole(token, consoleName) {
       setAttribute(document.body, "data-access", welcome.access);
       setText(getElement("access"), welcome.access === "operator" ? "Operator" : "View only");
       cueList.render(status, show, permissions);
-      wall.render(status);
+      wall.render(status, layerCache.getDescriptions(connection, welcome.rig));
       inspector.render(status, welcome.rig, wall.selectedIndex, permissions);
       transport.render(status, permissions);
       performanceControls.render(status, permissions);

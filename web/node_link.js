@@ -133,7 +133,7 @@ export class NodeLink {
 
   /** @param {object} message */
   #sendMessage(message) {
-    this.#socket?.send(JSON.stringify(message));
+    if (this.#socket?.readyState === WebSocket.OPEN) this.#socket.send(JSON.stringify(message));
   }
 
   #openSocket() {

@@ -24,6 +24,7 @@ const TILE_STYLES = [
 const PREFERRED_ASPECT_RATIO = 16 / 9;
 const SWEEP_FRAME_COUNT = 240;
 const SWEEP_HEIGHT_PIXELS = 2;
+const CLIP_LINE_HEIGHT_PIXELS = 14;
 /** The hash of a frame with no visible layer. */
 const EMPTY_CONTENT_HASH = "2d06800538d394c2";
 
@@ -80,6 +81,20 @@ function drawRecord(context, record, { x, y, width, height }, barCount, barColor
   context.fillRect(x, y + height, Math.ceil(width * sweepFraction), -SWEEP_HEIGHT_PIXELS);
 }
 
+/**
+ * Draws as many of `clips` as fit in `area`.
+ * @param {CanvasRenderingContext2D} context
+ * @param {string[]} clips
+ * @param {{x: number, y: number, width: number, height: number}} area
+ */
+function drawClips(context, clips, { x, y, width, height }) {
+  context.font = "600 12px system-ui, sans-serif";
+  context.fillStyle = "#fff";
+  clips.slice(0, Math.floor(height / CLIP_LINE_HEIGHT_PIXELS)).forEach((text, index) => {
+    context.fillText(text, x, y + (index + 1) * CLIP_LINE_HEIGHT_PIXELS - 3, width);
+  });
+}
+
 export class SurfaceWall {
   selectedIndex = 0;
   /** Whether a surface's content changed between the last two reports of the sink. */
@@ -117,15 +132,18 @@ export class SurfaceWall {
     });
   }
 
-  /** @param {Status} status */
-  render(status) {
+  /** @param {Status} status @param {string[][]} layers See LayerCache. */
+  render(status, layers) {
     this.#detectMotion(status.surfaces.map(({ output }) => output));
     this.#layout ??= this.#applyLayout(status.surfaces.length);
     const { tile, columnCount, columnPitch, rowPitch } = this.#layout;
     const barColor = status.muted ? "#39414c" : "#2a6690";
     this.#context.clearRect(0, 0, columnCount * columnPitch, this.#layout.rowCount * rowPitch);
     renderChildren(this.#tiles, status.surfaces, (element, surface, index) => {
-      this.#renderTile(element, surface, describeSurface(surface, status), index);
+      const indication = describeSurface(surface, status);
+      const clips = layers[index] ?? [];
+      this.#renderTile(element, surface, indication, index);
+      setAttribute(element, "title", [`${surface.name}: ${indication.text}`, ...clips].join("\n"));
       if (!surface.output) return;
       const area = {
         x: (index % columnCount) * columnPitch + tile.gap + 1,
@@ -134,6 +152,7 @@ export class SurfaceWall {
         height: rowPitch - tile.gap - 2 * tile.inset,
       };
       drawRecord(this.#context, surface.output, area, tile.barCount, barColor);
+      if (tile.name === "full") drawClips(this.#context, clips, area);
     });
     const onAirCount = status.surfaces.filter((surface) => surface.output).length;
     const standbyCount = status.surfaces.filter(
@@ -168,7 +187,6 @@ export class SurfaceWall {
     setText(epoch, surface.on_air ? `e${surface.epoch}` : "");
     setIndication(state, indication);
     setAttribute(element, "data-state", indication.severity);
-    setAttribute(element, "title", `${surface.name}: ${indication.text}`);
     setAttribute(element, "aria-pressed", index === this.selectedIndex);
     setAttribute(element, "tabindex", index === this.selectedIndex ? 0 : -1);
   }

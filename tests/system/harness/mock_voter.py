@@ -105,6 +105,9 @@ class MockVoter:
             return self.make_status()
         if path == "/v1/show":
             return {"lists": [{"name": "main", "cues": self.cues}]}
+        if path == "/v1/layers":
+            layers = [{"asset": "clip", "remaining_frames": 600, "paused": False}]
+            return {"surfaces": [{"layers": layers} for _ in self.surfaces]}
         assert path == "/v1/go", f"the mock does not implement {path}"
         self.playhead_index += 1
         return {"status": "acknowledged"}

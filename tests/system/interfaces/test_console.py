@@ -440,6 +440,20 @@ def test_enter_after_a_name_does_not_start_a_performance(page):
     page.wait_for_text("#performance", "Performance 2 · Matinee")
 
 
+def test_tile_names_the_clip_and_its_remaining_time(cluster, page):
+    play = {"type": "play", "asset": "asset-2", "position_frames": 120}
+    actions = [
+        action | {"surfaces": "surface-1", "layer": 0} for action in (play, {"type": "pause"})
+    ]
+    cluster.run_command("cue", "--file", "-", stdin_text=json.dumps({"actions": actions}))
+    script = 'return [...document.querySelectorAll(".tile")].map((tile) => tile.title.split("\\n"))'
+    wait_until(
+        lambda: [lines[1:] for lines in page.driver.execute_script(script)]
+        == [[], ["-0:08 paused asset-2"]],
+        "the clip in the title of the second tile",
+    )
+
+
 def test_header_reports_a_cue_that_plays_during_a_pause(page):
     page.click_button("#pause")
     page.wait_for_text("#cluster-state", "Paused")
