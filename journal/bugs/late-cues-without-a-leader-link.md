@@ -5,12 +5,13 @@ No tick is blank in these cases. The figures are from 60 values of `CUELOCK_LOAD
 
 | Fault, for 200 ms | Latest cue | Cause |
 | --- | --- | --- |
-| The link between the leader and the follower that gets the cue | 255 ms, in every seed | A follower forwards only directly, and only to a leader that it hears. |
-| The leader's rack is down for 4 or 8 ms, then up for 7 ms | 359 ms on the slow network, in every seed; 296 ms on a LAN, in 45 | No outage reaches the election timeout, so the leader stays. It misses cutoffs, and each miss doubles the backoff of its `Reschedule`. |
-| The leader's rack loses 20% of its packets | 125 ms on the slow network, in 17 seeds; 126 ms on a LAN, in 5 | Not traced. |
+| The link between the leader and the follower that gets the cue | 254 ms, in every seed | A follower forwards only directly, and only to a leader that it hears. |
+| The leader's rack is down for 4 or 8 ms, then up for 7 ms | 349 ms on the slow network, in every seed; 301 ms on a LAN, in 54 | No outage reaches the election timeout, so the leader stays. It misses cutoffs, and each miss doubles the backoff of its `Reschedule`. |
+| The leader's rack loses 20% of its packets | 136 ms on the slow network, in 19 seeds; 125 ms on a LAN, in 5 | Not traced. |
 
-**Not traced.** With the flapping rack on the slow network, seeds 4, 19, 35, 38 and 53 exclude a healthy sink, and seed 52 does not acknowledge 31 of 609 cues.
-After a power loss of the leader's rack on that network, seed 3 leaves the leader in the rack of the arbiter or witness for over 7 s. `SingleFailureTest` fails with these seeds.
+**Not traced.** On the slow network, a healthy sink is excluded in 4 seeds with the flapping rack (2, 11, 24, 58) and in 1 with its packet loss (22). `SingleFailureTest` fails with these seeds.
+On an earlier commit, one seed also left 31 of 609 cues unacknowledged with the flapping rack. Another left the leader in the rack of
+the arbiter or witness for over 7 s after its own had lost power. Neither has recurred in 60 seeds.
 
 **Options, not tried.** A follower could forward through another voter, as the leader does to reach a sink; its answer would still wait for the link.
 A leader could hand over after several silences of the majority within a short time. That must not fire under overload.
