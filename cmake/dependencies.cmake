@@ -21,4 +21,5 @@ endblock()
 pkg_check_modules(lo REQUIRED IMPORTED_TARGET liblo)
 pkg_check_modules(ltc REQUIRED IMPORTED_TARGET ltc)
 pkg_check_modules(utf8proc REQUIRED IMPORTED_TARGET libutf8proc)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)  # Only the shared one has AVX dispatch.

@@ -215,6 +215,10 @@ std::string format_message(const MemberUpdate& update) {
       update.is_repeat);
 }
 
+std::string format_message(const MessageBundle& /*bundle*/) {
+  return "MessageBundle";
+}
+
 std::string format_message(const SinkProbe& /*probe*/) {
   return "SinkProbe";
 }

@@ -471,6 +471,13 @@ struct NetworkReport {
   bool hears_other_peers = false;
 };
 
+/// Consecutive messages to one node. The host compresses and expands them; see
+/// wire/message_bundle.h.
+struct MessageBundle {
+  std::vector<std::size_t> sizes;
+  std::string compressed_bytes;
+};
+
 using Message =
     std::variant<VoteRequest, VoteReply, AppendRequest, AppendReply, Handover, ForwardedRequests,
                  ReleaseRequest, ReleaseReport, SinkStatus, FeedUpdate, FetchRequest, PlayerReport,
@@ -478,6 +485,6 @@ using Message =
                  TimecodeReport, OutputReport, SinkCommand, SinkCommandReply, RegisterUpdate,
                  RetryQuery, RetryReport, LevelCopy, LevelCopyReply, ReadmissionQuery,
                  ReadmissionReport, MemberUpdate, SinkProbe, SinkObservation, NetworkReport,
-                 LinkReport>;
+                 LinkReport, MessageBundle>;
 
 }  // namespace cuelock

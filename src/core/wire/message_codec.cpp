@@ -116,6 +116,7 @@ CUELOCK_SCHEMA(MediaStatus, version, phase, verified_bytes, total_bytes, repaire
                damaged_chunk_count, remaining_time, staged_versions)
 CUELOCK_SCHEMA(PlayerMedia, player, status)
 CUELOCK_SCHEMA(MediaReport, players)
+CUELOCK_SCHEMA(MessageBundle, sizes, compressed_bytes)
 
 }  // namespace wire
 

@@ -3,6 +3,7 @@
 #include "daemon/message_types.h"
 #include "maintenance/local_endpoint.h"
 #include "system/clock.h"
+#include "wire/message_bundle.h"
 #include "wire/message_codec.h"
 
 namespace cuelock {
@@ -107,6 +108,9 @@ void Messenger::handle_datagram(Node& node, std::string_view datagram, LocalTime
         network_monitor_.receive_report(sender, *report);
       } else if (const auto* link_report = std::get_if<LinkReport>(&*message)) {
         link_monitor_.receive_report(sender, *link_report);
+      } else if (const auto* bundle = std::get_if<MessageBundle>(&*message)) {
+        for (const auto& part : expand_bundle(*bundle).value_or(std::vector<Message>()))
+          node.receive_message({sender, incarnation, arrival, delivery}, part);
       } else {
         node.receive_message({sender, incarnation, arrival, delivery}, *message);
       }
@@ -155,8 +159,31 @@ void Messenger::send_messages() {
     route.messages.push_back(encoded);
   }
   // Each batch is sent as soon as it is sealed, so its receiver works while the next is prepared.
-  for (auto* route : routes) transmit_messages(*route);
+  BundleCache bundles;
+  for (auto* route : routes) {
+    if (route->messages.size() > 1) route->messages = bundle_messages(route->messages, bundles);
+    transmit_messages(*route);
+  }
   context_.outbox.clear();
+}
+
+Messenger::MessageList Messenger::bundle_messages(const MessageList& messages, BundleCache& cache) {
+  MessageList result;
+  for (auto first = messages.begin(); first != messages.end();) {
+    MessageList run{*first++};
+    while (first != messages.end() && run.size() < kMaxBundleMessageCount &&
+           can_bundle(run.back()->bytes) && can_bundle((*first)->bytes))
+      run.push_back(*first++);
+    auto& bundle = run.size() == 1 ? run.front() : cache[run];
+    if (!bundle) {
+      std::vector<std::string_view> parts;
+      for (const auto& message : run) parts.emplace_back(message->bytes);
+      const Message message(make_bundle(parts));
+      bundle = std::make_shared<const EncodedMessage>(message.index(), encode_message(message));
+    }
+    result.push_back(bundle);
+  }
+  return result;
 }
 
 bool Messenger::send_deferred() {

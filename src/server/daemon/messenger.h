@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -61,13 +62,17 @@ class Messenger {
     std::string bytes;
   };
 
+  using MessageList = std::vector<std::shared_ptr<const EncodedMessage>>;
+  /// The receivers of a multicast share its bundles.
+  using BundleCache = std::map<MessageList, MessageList::value_type>;
+
   struct Route {
     NodeId destination;
     RedundantSocket* socket = nullptr;
     HostAddresses addresses;
     /// The messages of the last flush that had any for this route. They are sent again if the peer
     /// turns out to have restarted, which saves the protocol a timeout.
-    std::vector<std::shared_ptr<const EncodedMessage>> messages;
+    MessageList messages;
     LocalTime flush_time;
     bool is_queued = false;
   };
@@ -76,6 +81,7 @@ class Messenger {
   bool receive_datagrams(Node& node, Delivery delivery, LocalTime deadline);
   void handle_datagram(Node& node, std::string_view datagram, LocalTime arrival, Delivery delivery,
                        std::size_t network);
+  [[nodiscard]] static MessageList bundle_messages(const MessageList& messages, BundleCache& cache);
   void transmit_messages(Route& route);
   Route& get_route(NodeId destination, Delivery delivery) {
     return routes_.at(context_.rig.get_node_index(destination))
