@@ -3,6 +3,8 @@
 Five loads hurt cues that had no part in them. Each is a [benchmark](../docs/results/benchmarks.md) now. Unless a row says otherwise, the
 figures are from alternating runs on an otherwise idle virtual machine with 32 cores, at 48 surfaces with one sink.
 
+The window for wide arrays is not built in: [gateway-window.patch](experiments/gateway-window.patch) can run a play after a later panic.
+
 ## 19,900 cues on one frame
 
 The guess was that executing them takes too long. The profile showed otherwise: to find the media that is due within 500 ms, each player sorted

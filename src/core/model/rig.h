@@ -104,8 +104,6 @@ struct Rig {
   [[nodiscard]] SurfaceSet get_pair_surfaces(std::size_t pair) const;
   /// All nodes are in rack 0 if the racks are unknown.
   [[nodiscard]] std::size_t get_rack(NodeId node) const;
-  /// The sink that releases entries and is the source of the show clock.
-  [[nodiscard]] NodeId get_arbiter() const { return get_first_sink(); }
   /// The stored key of the mute in OutputRegisters, whose other keys are players.
   [[nodiscard]] NodeId get_mute_register() const { return get_first_sink(); }
   [[nodiscard]] NodeId get_player(SurfaceId surface, std::size_t slot) const {

@@ -12,7 +12,7 @@ TEST(FetcherTest, NewAnnouncerIsQueriedBeforeTheFirstIsQueriedAgain) {
   NodeContext context{rig, rig.get_player(SurfaceId(0), 0)};
   const Log log;
   Fetcher fetcher(context, log, rig.list_nodes(Role::kVoter));
-  for (const auto announcer : {NodeId(0), rig.get_arbiter()}) {
+  for (const auto announcer : {NodeId(0), rig.get_first_sink()}) {
     fetcher.announce_position(announcer, {Term(1), LogIndex(1)});
     fetcher.poll({}, false);
     ASSERT_EQ(context.outbox.size(), 1);

@@ -10,7 +10,7 @@ namespace {
 std::size_t count_messages_per_step(std::size_t voter_count) {
   Rig rig = make_rig();
   rig.voter_count = 5;
-  NodeContext context{rig, rig.get_arbiter()};
+  NodeContext context{rig, rig.get_first_sink()};
   Log log;
   for (int index = 0; index < 1000; ++index)
     log.append_entry({Term(1), false, SharedBytes(std::string(200, 'x'))});

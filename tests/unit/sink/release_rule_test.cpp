@@ -11,7 +11,7 @@ namespace {
 /// Entry 1 is the round's Reschedule. Entries 2 and 3 play on surface 0, which is ready.
 struct ReleaseRuleTest : testing::Test {
   Rig rig = make_rig();
-  NodeContext context{rig, rig.get_arbiter(), Incarnation(7)};
+  NodeContext context{rig, rig.get_first_sink(), Incarnation(7)};
   Log log;
   std::vector<TimedRequest> unreleased;
   ReleaseRequest request{.sink_incarnation = Incarnation(7), .reschedule_index = LogIndex(1)};

@@ -20,7 +20,7 @@ struct SwitcherTest : testing::Test {
   };
 
   Rig rig = make_rig(3, 1);
-  NodeContext context{rig, rig.get_arbiter()};
+  NodeContext context{rig, rig.get_first_sink()};
   OutputRegisters registers;
   Switcher switcher{context, registers};
   ShowFrame tick{10};

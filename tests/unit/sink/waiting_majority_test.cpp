@@ -7,7 +7,7 @@ namespace {
 
 TEST(WaitingMajorityTest, NeedsMostVotersToAskForHalfASecond) {
   const Rig rig{.voter_count = 3};
-  NodeContext context{.rig = rig, .id = rig.get_arbiter()};
+  NodeContext context{.rig = rig, .id = rig.get_first_sink()};
   LostReleaseDetector detector(context);
   const auto repeat_fetches = [&](std::size_t voter_count, Duration duration) {
     for (const auto end = context.now + duration; context.now < end; context.now += 25ms) {
