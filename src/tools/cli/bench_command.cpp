@@ -27,6 +27,7 @@ struct BenchArguments {
   std::vector<std::string> scenario_names;
   bool json = false;
   std::filesystem::path trace_directory;
+  const CLI::App* command = nullptr;
 };
 
 struct ScenarioOutcome {
@@ -37,7 +38,21 @@ struct ScenarioOutcome {
   std::string phase_table;
 };
 
-BenchmarkOptions apply_scenario(const Scenario& scenario, BenchmarkOptions options) {
+void apply_rig_defaults(const RigDefaults& defaults, const CLI::App& command,
+                        BenchmarkOptions& options) {
+  if (command.count("--consoles") == 0) options.console_count = defaults.console_count;
+  if (command.count("--burst-size") == 0) options.burst_size = defaults.burst_size;
+  if (options.uses_running_rig()) return;
+  auto& cluster = options.cluster;
+  if (command.count("--surfaces") == 0) cluster.surface_count = defaults.surface_count;
+  if (command.count("--sinks") == 0)
+    cluster.sink_count = 2 * (((cluster.surface_count - 1) / defaults.surfaces_per_pair) + 1);
+}
+
+BenchmarkOptions apply_scenario(const Scenario& scenario, const BenchArguments& arguments) {
+  auto options = arguments.benchmark;
+  if (scenario.rig_defaults)
+    apply_rig_defaults(*scenario.rig_defaults, *arguments.command, options);
   if (!options.keep_directory.empty()) options.keep_directory /= scenario.name;
   options.recovery = scenario.recovery;
   options.cluster.network_count =
@@ -126,7 +141,7 @@ Result<ExitStatus> run_bench(BenchArguments arguments) {
   const auto scenarios = select_scenarios(arguments.scenario_names, arguments.benchmark);
   if (!scenarios) return tl::unexpected(scenarios.error());
   for (const auto& scenario : *scenarios) {
-    const auto result = validate_scenario(scenario, apply_scenario(scenario, arguments.benchmark));
+    const auto result = validate_scenario(scenario, apply_scenario(scenario, arguments));
     if (!result) return tl::unexpected(result.error());
   }
   if (const auto result = rig_config ? check_rig_is_idle(*rig_config) : Result<>(); !result) {
@@ -137,8 +152,7 @@ Result<ExitStatus> run_bench(BenchArguments arguments) {
   std::vector<ScenarioOutcome> outcomes;
   auto status = ExitStatus::kSuccess;
   for (const auto& scenario : *scenarios) {
-    const auto outcome =
-        run_scenario(scenario, apply_scenario(scenario, arguments.benchmark), termination);
+    const auto outcome = run_scenario(scenario, apply_scenario(scenario, arguments), termination);
     if (!outcome) return tl::unexpected(outcome.error());
     if (outcome->result == "fail" || outcome->result == "error") status = ExitStatus::kFailure;
     outcomes.push_back(*outcome);
@@ -180,6 +194,7 @@ void add_bench_command(CLI::App& program) {
   CLI::App& command =
       add_command(program, "bench", "Measure and verify benchmark scenarios on real processes",
                   [arguments] { return run_bench(*arguments); });
+  arguments->command = &command;
   auto& benchmark = arguments->benchmark;
   command
       .add_option("SCENARIO", arguments->scenario_names,

@@ -1,11 +1,12 @@
 #include "sim/open_loop_load.h"
 
+#include <cstdlib>
+
 #include "wire/operation_codec.h"
 
 namespace cuelock::sim {
 namespace {
 
-constexpr std::size_t kLoadConsoleCount = 6;
 constexpr Duration kReleaseSampleInterval = 100us;
 
 Percentiles compute_percentiles(std::vector<Duration> samples) {
@@ -18,17 +19,47 @@ std::string format_percentiles(const Percentiles& percentiles) {
   return fmt::format("{:.1f}/{:.1f}", percentiles.p50 / 1.0ms, percentiles.p99 / 1.0ms);
 }
 
+/// The sum of `counts`, and each of them as text, divided by `divisor`.
+std::pair<double, std::string> summarize_counts(const DatagramCounts& counts, double divisor) {
+  double sum = 0;
+  std::string text;
+  for (const auto& [key, count] : counts) {
+    const auto rate = static_cast<double>(count) / divisor;
+    sum += rate;
+    if (rate < 0.005) continue;
+    text += fmt::format("{}{}:{}={:.2f}", text.empty() ? "" : " ",
+                        key.first == Direction::kSent ? "out" : "in", key.second, rate);
+  }
+  return {sum, text};
+}
+
+/// The first acknowledged one, or else the first one that has a reply. Null without a reply.
+const Attempt* find_answered_attempt(const std::array<const Attempt*, 2>& attempts) {
+  const auto* first = std::ranges::min(attempts, {}, [](const Attempt* attempt) {
+    return std::tuple(!attempt->reply,
+                      !attempt->reply || attempt->reply->status != ReplyStatus::kAcknowledged,
+                      attempt->replied_at);
+  });
+  return first->reply ? first : nullptr;
+}
+
 }  // namespace
+
+std::int64_t read_load_setting(const char* variable_name, std::int64_t default_value) {
+  const char* value = std::getenv(variable_name);
+  return value == nullptr ? default_value : std::stoll(value);
+}
 
 std::string format_load_result(const LoadResult& result) {
   return fmt::format(
-      "cues={} on_time={:.2f}% max_deferral={} run_per_s={:.0f} unacknowledged={} unconfirmed={} "
+      "cues={} on_time={:.2f}% max_deferral={} worst_ms={:.1f} run_per_s={:.0f} unacknowledged={} "
+      "unconfirmed={} "
       "blank={} takeovers={} reschedules={} elections={} release_ms={} acknowledgement_ms={} "
       "sink_datagrams={:.2f} ({})",
-      result.cue_count, result.on_time_percent, result.max_deferral_frames, result.run_rate,
-      result.unacknowledged_count, result.unconfirmed_count, result.blank_count,
-      result.takeover_count, result.reschedule_count, result.election_count,
-      format_percentiles(result.release_latency),
+      result.cue_count, result.on_time_percent, result.max_deferral_frames,
+      result.max_latency / 1.0ms, result.run_rate, result.unacknowledged_count,
+      result.unconfirmed_count, result.blank_count, result.takeover_count, result.reschedule_count,
+      result.election_count, format_percentiles(result.release_latency),
       format_percentiles(result.acknowledgement_latency), result.sink_datagram_rate,
       result.sink_datagram_rates);
 }
@@ -44,10 +75,15 @@ OpenLoopLoad::OpenLoopLoad(Cluster& cluster, Duration duration, std::uint64_t se
   cluster.add_observer(*this);
 }
 
+void OpenLoopLoad::use_redundant_consoles(std::size_t console_count) {
+  console_count_ = console_count;
+  sends_copies_ = true;
+}
+
 void OpenLoopLoad::add_stream(std::int64_t cues_per_second) {
   for (auto count = cues_per_second * duration_ / 1s; count > 0; --count) {
     const auto delay = random_.draw_duration(0s, duration_);
-    schedule_cue(delay, random_.draw_index(kLoadConsoleCount));
+    schedule_cue(delay, random_.draw_index(console_count_));
   }
 }
 
@@ -55,7 +91,7 @@ void OpenLoopLoad::add_bursts(std::int64_t cue_count, Duration interval, Duratio
   for (Duration start{}; start + interval <= duration_; start += interval) {
     const auto delay = start + random_.draw_duration(0s, rig_.frame_rate.get_period());
     for (std::int64_t index = 0; index < cue_count; ++index)
-      schedule_cue(delay + random_.draw_duration(0s, spread), index % kLoadConsoleCount);
+      schedule_cue(delay + random_.draw_duration(0s, spread), index % console_count_);
   }
 }
 
@@ -68,8 +104,11 @@ void OpenLoopLoad::schedule_cue(Duration delay, std::size_t console_index) {
       if (action.surfaces.empty()) action.surfaces.insert(surfaces_.to_vector().front());
     }
     const auto& voters = cluster_.get_voters();
-    attempts_.push_back(
-        &cluster_.submit_request(voters[console_index % voters.size()], std::move(request)));
+    const auto submit = [&](std::size_t index) {
+      return &cluster_.submit_request(voters[index % voters.size()], request);
+    };
+    const auto* attempt = submit(console_index);
+    attempts_.push_back({attempt, sends_copies_ ? submit(console_index + 1) : attempt});
   });
 }
 
@@ -104,8 +143,8 @@ LoadResult OpenLoopLoad::run_load() {
   cluster_.get_network().get_queues().reset_counts();
   while (cluster_.get_time() < start + duration_) advance_and_sample();
   summarize_datagrams();
-  for (const auto* attempt : attempts_) {
-    while (!attempt->reply) advance_and_sample();
+  for (const auto& attempts : attempts_) {
+    while (find_answered_attempt(attempts) == nullptr) advance_and_sample();
   }
   cluster_.advance_time(rig_.lead_frames * rig_.frame_rate.get_period());
   summarize_replies(start);
@@ -121,17 +160,15 @@ LoadResult OpenLoopLoad::run_load() {
 }
 
 void OpenLoopLoad::summarize_datagrams() {
-  const auto surface_tick_count =
-      static_cast<double>(std::ssize(rig_.surfaces) * rig_.frame_rate.count_frames(duration_));
-  for (const auto& [key, count] :
-       cluster_.get_network().get_queues().get_counts(cluster_.get_sink_round().arbiter)) {
-    const auto rate = static_cast<double>(count) / surface_tick_count;
-    result_.sink_datagram_rate += rate;
-    if (rate < 0.005) continue;
-    result_.sink_datagram_rates +=
-        fmt::format("{}{}:{}={:.2f}", result_.sink_datagram_rates.empty() ? "" : " ",
-                    key.first == Direction::kSent ? "out" : "in", key.second, rate);
+  const auto tick_count = static_cast<double>(rig_.frame_rate.count_frames(duration_));
+  const auto& queues = cluster_.get_network().get_queues();
+  for (const auto node : cluster_.get_nodes()) {
+    std::tie(result_.datagram_rates[node], result_.datagram_breakdowns[node]) =
+        summarize_counts(queues.get_counts(node), tick_count);
   }
+  std::tie(result_.sink_datagram_rate, result_.sink_datagram_rates) =
+      summarize_counts(queues.get_counts(cluster_.get_sink_round().arbiter),
+                       tick_count * static_cast<double>(rig_.surfaces.size()));
 }
 
 void OpenLoopLoad::summarize_replies(GlobalTime start) {
@@ -139,13 +176,17 @@ void OpenLoopLoad::summarize_replies(GlobalTime start) {
   std::vector<Duration> acknowledgement_latencies;
   auto end = start + duration_;
   std::int64_t on_time_count = 0;
-  for (const auto* attempt : attempts_) {
+  for (const auto& attempts : attempts_) {
+    const auto* attempt = find_answered_attempt(attempts);
     const auto& reply = *attempt->reply;
     if (reply.status == ReplyStatus::kUnconfirmed) ++result_.unconfirmed_count;
     if (reply.status != ReplyStatus::kAcknowledged) continue;
     if (reply.assigned_frame == reply.requested_frame) ++on_time_count;
     result_.max_deferral_frames =
         std::max(result_.max_deferral_frames, reply.assigned_frame - reply.requested_frame);
+    result_.max_latency =
+        std::max(result_.max_latency, rig_.frame_rate.get_frame_start(reply.assigned_frame) -
+                                          cluster_.get_show_time(attempt->sent_at));
     const auto release = release_times_.lower_bound(reply.log_index);
     if (release == release_times_.end())
       throw Violation("entry {} is acknowledged but not released", reply.log_index.value);

@@ -18,6 +18,8 @@ struct LoadResult {
   /// Acknowledged with the requested frame as the assigned one.
   double on_time_percent = 0;
   std::int64_t max_deferral_frames = 0;
+  /// From the send time of a cue to the start of its frame.
+  Duration max_latency{};
   /// Acknowledged cues per second, from the start of the load to its end or the last release.
   double run_rate = 0;
   /// Refused or unconfirmed.
@@ -34,11 +36,17 @@ struct LoadResult {
   double sink_datagram_rate = 0;
   /// The same by direction and message type, as text.
   std::string sink_datagram_rates;
+  /// Sent and received per tick while the load ran.
+  std::map<NodeId, double> datagram_rates;
+  /// The same by direction and message type, as text.
+  std::map<NodeId, std::string> datagram_breakdowns;
 };
 
+[[nodiscard]] std::int64_t read_load_setting(const char* variable_name,
+                                             std::int64_t default_value = 1);
 [[nodiscard]] std::string format_load_result(const LoadResult& result);
 
-/// Six consoles, spread over the voters, that send the benchmark's cues without waiting for
+/// Consoles, spread over the voters, that send the benchmark's cues without waiting for
 /// replies. Add the load, then call `run_load` once. The object must outlive the simulation's run.
 class OpenLoopLoad final : private Observer {
  public:
@@ -46,6 +54,8 @@ class OpenLoopLoad final : private Observer {
   OpenLoopLoad(Cluster& cluster, Duration duration, std::uint64_t seed,
                const SurfaceSet& excluded_surfaces = {});
 
+  /// Replaces the six consoles with `console_count`, which send each cue to two voters.
+  void use_redundant_consoles(std::size_t console_count);
   /// Single cues, as a Poisson process.
   void add_stream(std::int64_t cues_per_second);
   /// One burst per `interval`, at a random phase. Each cue is sent at a random time within
@@ -68,7 +78,10 @@ class OpenLoopLoad final : private Observer {
   SurfaceSet surfaces_;
   Random random_;
   cuelock::Workload workload_;
-  std::vector<const Attempt*> attempts_;
+  std::size_t console_count_ = 6;
+  bool sends_copies_ = false;
+  /// The attempt of each cue and that of its copy, which is the same one without copies.
+  std::vector<std::array<const Attempt*, 2>> attempts_;
   /// When the sink's release first reached each index.
   std::map<LogIndex, GlobalTime> release_times_;
   std::map<SurfaceId, NodeId> on_air_players_;

@@ -24,6 +24,9 @@ constexpr Duration kNetworkCutInterval = 500ms;
 /// Longer than every timeout of the protocols, and shorter than TCP's second retransmission.
 constexpr Duration kNetworkCutDuration = 300ms;
 constexpr std::size_t kCutsPerBurst = 5;
+/// A console has 4 requests in flight on average. A request without a connection waits for a new
+/// one.
+constexpr std::size_t kTourConnectionsPerConsole = 14;
 
 struct SinkCounters {
   double received_count = 0;
@@ -230,6 +233,26 @@ void stall_players(const std::stop_token& stop_token, LocalCluster& cluster, Sur
 
 }  // namespace
 
+std::vector<Submission> plan_show_traffic(Benchmark& benchmark, Duration duration,
+                                          Duration burst_offset) {
+  const auto& options = benchmark.get_options();
+  auto submissions =
+      plan_stream(options.cue_rate.value() * duration / 1s, duration, benchmark.get_workload());
+  const LoadPattern bursts{
+      .burst_count = static_cast<std::size_t>(((duration - burst_offset - 1ns) / 1s) + 1),
+      .burst_size = options.burst_size,
+      .burst_interval = 1s,
+      .as_array = true,
+      .array_count = options.console_count};
+  for (auto& array :
+       plan_load(bursts, benchmark.get_rig().frame_rate.get_period(), benchmark.get_workload())) {
+    submissions.emplace_back(std::move(array)).offset += burst_offset;
+  }
+  std::ranges::stable_sort(submissions, {}, &Submission::offset);
+  for (auto& submission : submissions) submission.has_copy = true;
+  return submissions;
+}
+
 BenchmarkResult run_single_cue(Benchmark& benchmark) {
   return measure_load(benchmark,
                       plan_pattern(benchmark, {.burst_count = benchmark.get_burst_count(1000),
@@ -313,6 +336,27 @@ BenchmarkResult run_network_loss(Benchmark& benchmark) {
   });
   auto result = measurement.finish_show();
   result.add_figures({make_figure("cuts", static_cast<std::int64_t>(cut_count))});
+  return result;
+}
+
+BenchmarkResult run_tour(Benchmark& benchmark) {
+  const auto& options = benchmark.get_options();
+  auto submissions = plan_show_traffic(benchmark, options.get_duration(), kBurstInterval);
+  std::unordered_set<std::string> array_ids;
+  for (const auto& submission : submissions) {
+    if (submission.cues.size() == 1) continue;
+    for (const auto& cue : submission.cues) array_ids.insert(cue.request_id);
+  }
+  benchmark.reconnect_consoles_redundantly(kTourConnectionsPerConsole * options.console_count);
+  auto result = measure_load(benchmark, std::move(submissions));
+  for (const bool is_array : {false, true}) {
+    const auto cues = benchmark.compute_statistics([&](const ClientAttempt& attempt) {
+      return array_ids.contains(attempt.request.request_id) == is_array;
+    });
+    result.add_figures({make_decimal_figure(is_array ? "array_on_time_pct" : "single_on_time_pct",
+                                            cues.get_on_time_percent(), 2)});
+  }
+  for (const auto& line : benchmark.list_defects()) benchmark.get_progress().print_text(line);
   return result;
 }
 

@@ -58,27 +58,6 @@ void connect_consoles(Benchmark& benchmark) {
                                            benchmark.get_options().console_count);
 }
 
-/// A cue stream, and from `burst_offset` on one burst per second. Each goes to two voters.
-std::vector<Submission> plan_show_traffic(Benchmark& benchmark, Duration duration,
-                                          Duration burst_offset) {
-  const auto& options = benchmark.get_options();
-  auto submissions =
-      plan_stream(options.cue_rate.value() * duration / 1s, duration, benchmark.get_workload());
-  const LoadPattern bursts{
-      .burst_count = static_cast<std::size_t>(((duration - burst_offset - 1ns) / 1s) + 1),
-      .burst_size = options.burst_size,
-      .burst_interval = 1s,
-      .as_array = true,
-      .array_count = options.console_count};
-  for (auto& array :
-       plan_load(bursts, benchmark.get_rig().frame_rate.get_period(), benchmark.get_workload())) {
-    submissions.emplace_back(std::move(array)).offset += burst_offset;
-  }
-  std::ranges::stable_sort(submissions, {}, &Submission::offset);
-  for (auto& submission : submissions) submission.has_copy = true;
-  return submissions;
-}
-
 BenchmarkResult finish_fader_show(Benchmark& benchmark, FaderLoad& faders) {
   const auto reset = benchmark.get_workload().make_cue(faders.stop_moves());
   // A voter may still hold the last moves.

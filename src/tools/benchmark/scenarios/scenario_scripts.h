@@ -23,6 +23,10 @@ inline constexpr Duration kStreamInterval = 5ms;
 [[nodiscard]] BenchmarkResult run_slow_surface(Benchmark& benchmark);
 [[nodiscard]] BenchmarkResult run_lossy_surface(Benchmark& benchmark);
 [[nodiscard]] BenchmarkResult run_network_loss(Benchmark& benchmark);
+[[nodiscard]] BenchmarkResult run_tour(Benchmark& benchmark);
+/// A cue stream, and from `burst_offset` on one burst per second. Each goes to two voters.
+[[nodiscard]] std::vector<Submission> plan_show_traffic(Benchmark& benchmark, Duration duration,
+                                                        Duration burst_offset);
 
 // leader_scenarios.cpp
 enum class LeaderFault : std::uint8_t {

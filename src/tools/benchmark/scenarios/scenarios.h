@@ -7,6 +7,15 @@
 
 namespace cuelock {
 
+/// Replaces the defaults of the options with these names.
+struct RigDefaults {
+  std::size_t surface_count = 0;
+  /// Determines --sinks.
+  std::size_t surfaces_per_pair = 0;
+  std::size_t console_count = 0;
+  std::size_t burst_size = 0;
+};
+
 struct Scenario {
   /// A stable interface: runs of different versions are compared by name.
   std::string_view name;
@@ -29,6 +38,7 @@ struct Scenario {
   std::int64_t duration_seconds = 0;
   std::int64_t cue_rate = 0;
   std::optional<RecoverySetup> recovery;
+  std::optional<RigDefaults> rig_defaults;
 };
 
 [[nodiscard]] std::span<const Scenario> list_scenarios();

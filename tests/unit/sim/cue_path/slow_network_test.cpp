@@ -1,8 +1,6 @@
 // An arena rig on separate machines. CUELOCK_LOAD_SCALE multiplies the duration of each load, and
 // CUELOCK_LOAD_SEED replaces the seed, and CUELOCK_LOAD_SINKS the number of sinks.
 
-#include <cstdlib>
-
 #include "sim/open_loop_load.h"
 #include "sim/scenario.h"
 
@@ -17,11 +15,6 @@ struct LoadTargets {
 };
 
 constexpr double kMaxSinkDatagramRate = 8;
-
-std::int64_t read_load_setting(const char* variable_name) {
-  const char* value = std::getenv(variable_name);
-  return value == nullptr ? 1 : std::stoll(value);
-}
 
 /// The names of the missed targets, each followed by a space.
 std::string list_missed_targets(const LoadResult& result, const LoadTargets& targets) {
