@@ -46,3 +46,30 @@ A service worker would help only with TLS, and needs a Trusted Types policy, whi
 So the page accepts the floating origin. While its own origin is silent, it also handles the reload keys itself and loads from another node,
 and `beforeunload` guards the browser's button. The test checks that the event is cancelled; it does not see the dialog. Moving
 without a key press was rejected, because a GO during that page load would be lost.
+
+## Broadcast and multicast
+
+The plan was to give OSC the request ids of [MSC broadcasts](bugs/ungrouped-msc-broadcast.md), and let `GoFilter` match them. By reading, that fails in four ways:
+
+- It compares actions only for grouped consoles, so an OSC `play` would run once per voter.
+- It remembers only accepted requests, so every voter would report a refusal.
+- It runs the copy of a panic on purpose.
+- If both desks of a group broadcast a numbered GO, the second voter's copy from the backup looks like a new GO.
+
+| Option | Result |
+| --- | --- |
+| One request id for all voters, from the bytes and the time | Rejected: two voters can be on different sides of any time boundary. |
+| Only the leader submits | Rejected: a GO is lost if the leader misses it, or fails before the election. |
+| Remove the copies before every other rule | Chosen. `BroadcastFilter` uses the same id format with another prefix, and all later rules see one request per datagram. |
+
+A copy matches the *oldest* request within 500 ms that its voter has not sent. With the nearest, a clock error of one frame can shift a burst
+of equal datagrams by one, and the last copy would find its match outside the window and fire. With the oldest, a voter that has missed a datagram only
+lags by one, and the others fire the later ones.
+
+The log has one result per datagram that is not `broadcast_copy`, which selects the voter that replies without a message. The leader sends the replies
+that have no log entry, unless the packet has waited 100 ms in a stall.
+
+Inputs with their own `broadcast` key keep the old path. Their copies belong to different consoles of a group, and the group's rule must see each: otherwise
+it would refuse a console's next GO as the missing copy. That path can be deleted together with the key.
+
+The cost is one log entry per voter and command. The random simulator does not generate broadcasts; `BroadcastFaultTest` fails the leader at 12 delays.

@@ -27,6 +27,7 @@ export class DecisionLog {
   /** @param {Decision[]} decisions */
   addDecisions(decisions) {
     for (const decision of decisions) {
+      if (decision.reason === "broadcast_copy") continue;
       // Each subscription starts by repeating earlier decisions.
       if (decision.log_index <= (this.#decisions[0]?.log_index ?? 0)) continue;
       this.#decisions = [decision, ...this.#decisions.slice(0, MAX_ROW_COUNT - 1)];

@@ -10,7 +10,11 @@
 
 namespace cuelock {
 
+/// For an MSC input of one voter. Its copies may belong to other consoles, so GoFilter finds them.
 inline constexpr std::string_view kBroadcastIdPrefix = "msc-broadcast-";
+/// For `control.broadcast_addresses`. BroadcastFilter finds these copies.
+inline constexpr std::string_view kSharedOscIdPrefix = "osc-shared-";
+inline constexpr std::string_view kSharedMscIdPrefix = "msc-shared-";
 
 struct BroadcastSource {
   /// Of the sender and the bytes. Empty if the request is not from a broadcast.
@@ -19,15 +23,16 @@ struct BroadcastSource {
   bool operator==(const BroadcastSource&) const = default;
 };
 
-[[nodiscard]] inline std::string format_broadcast_prefix(std::string_view sender,
-                                                         std::string_view datagram, NodeId voter) {
-  return fmt::format("{}{:x}.{}", kBroadcastIdPrefix, hash_bytes(datagram, hash_bytes(sender)),
-                     voter.value);
+[[nodiscard]] inline std::string format_broadcast_prefix(
+    std::string_view sender, std::string_view datagram, NodeId voter,
+    std::string_view prefix = kBroadcastIdPrefix) {
+  return fmt::format("{}{:x}.{}", prefix, hash_bytes(datagram, hash_bytes(sender)), voter.value);
 }
 
-[[nodiscard]] inline BroadcastSource parse_broadcast_id(std::string_view request_id) {
-  if (!request_id.starts_with(kBroadcastIdPrefix)) return {};
-  request_id.remove_prefix(kBroadcastIdPrefix.size());
+[[nodiscard]] inline BroadcastSource parse_broadcast_id(
+    std::string_view request_id, std::string_view prefix = kBroadcastIdPrefix) {
+  if (!request_id.starts_with(prefix)) return {};
+  request_id.remove_prefix(prefix.size());
   const auto source = request_id.substr(0, request_id.find('-'));
   const auto separator = source.find('.');
   if (separator == std::string_view::npos) return {};

@@ -37,7 +37,8 @@ struct StampedRequest {
   /// Provisional until the entry is released: a later Reschedule may move it.
   ShowFrame assigned_frame;
   SurfaceSet skipped_surfaces;
-  /// The cue that a Cancel removes, or the entry that caused kDuplicateGo or kEarlierGoRefused.
+  /// The cue that a Cancel removes, or the entry that caused kDuplicateGo, kBroadcastCopy or
+  /// kEarlierGoRefused.
   LogIndex target_index;
   /// The frame of a Cancel's target. With kDuplicateGo, the last frame of a voter failure. With
   /// another refusal of a resolved command, the frame of that refusal.

@@ -48,6 +48,7 @@ enum class RefusalReason : std::uint8_t {
   kPanicSuperseded = 20,      ///< Playback has started since the arrival of a delayed panic.
   kAssetIndexConflict = 21,   ///< It gives another name to an asset index that is in use.
   kShowChanged = 22,          ///< The Request::expected_show_index of a show part differs.
+  kBroadcastCopy = 23,        ///< Another voter has submitted the same datagram.
 
   // Not final: decided by one voter before it forwarded the request.
   kNoQuorum = 128,

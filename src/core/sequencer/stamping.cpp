@@ -328,6 +328,11 @@ Operation stamp_request(Request request, const ForwardedRequests& source,
                               ? kPermanentScope
                               : state_machine.get_request_scope();
   assign_frames(stamped, source.received_frame, inputs);
+  if (const auto originals = state_machine.broadcast_filter.list_originals(stamped);
+      !originals.empty()) {
+    stamped.target_index = originals.front();
+    return RefusedRequest{std::move(stamped), {RefusalReason::kBroadcastCopy}};
+  }
   if (source.is_ambiguous)
     return RefusedRequest{std::move(stamped), {RefusalReason::kAmbiguousRetry}};
   if (!expand_groups(stamped.request, state_machine.shows.get_loaded()->get_show().surface_groups))

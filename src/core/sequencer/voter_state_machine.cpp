@@ -53,7 +53,8 @@ VoterState::VoterState(const Rig& rig)
       levels(rig),
       epochs(rig.surfaces.size()),
       media_switches{{LogIndex(), get_initial_media(rig)}},
-      go_filter(rig) {}
+      go_filter(rig),
+      broadcast_filter(rig) {}
 
 std::int64_t VoterState::find_first_scope(ShowFrame frame) const {
   return std::lower_bound(scope_end_frames.begin(), scope_end_frames.end() - 1, frame) -
@@ -201,6 +202,7 @@ void VoterStateMachine::apply_operation(StampedRequest& stamped) {
     state_.media_switches[position_.index] = *media;
     state_.last_chase_input_index = position_.index;
   }
+  state_.broadcast_filter.add_original(position_.index, stamped);
   state_.go_filter.add_original(position_.index, stamped, *state_.shows.get_loaded());
   if (stamped.resolution) {
     apply_resolution(state_.transport, stamped);
@@ -251,6 +253,9 @@ void VoterStateMachine::remap_playheads() {
 void VoterStateMachine::apply_operation(const RefusedRequest& refused) {
   auto& record = add_record(refused.stamped);
   decide_request(record, refused.stamped, ReplyStatus::kRefused, refused.refusal);
+  if (refused.refusal.reason == RefusalReason::kBroadcastCopy)
+    return state_.broadcast_filter.add_copy(refused.stamped);
+  state_.broadcast_filter.add_original(position_.index, refused.stamped);
   if (refused.refusal.reason == RefusalReason::kEarlierGoRefused) {
     state_.refused_gos.add_dependent(refused.stamped);
   } else if (refused.refusal.reason != RefusalReason::kDuplicateGo) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "cuelist/broadcast_filter.h"
 #include "cuelist/go_filter.h"
 #include "cuelist/resolver.h"
 #include "model/node.h"
@@ -68,6 +69,7 @@ struct VoterState {
   TransportState decided_transport;
   TransportState transport;
   GoFilter go_filter;
+  BroadcastFilter broadcast_filter;
   RefusedGoTable refused_gos;
   /// The last GO that was not a duplicate, or the start of a performance after it.
   std::optional<RecordNumber> last_go;

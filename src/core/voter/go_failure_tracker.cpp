@@ -58,10 +58,11 @@ std::vector<LogIndex> GoFailureTracker::list_originals(const Failure& failure) c
   const auto last_frame =
       *failure.received_frame + frame_rate.count_frames(failure.interval.latest - failure.arrival);
   const auto& state = state_machine_.get_state();
-  return state.go_filter.list_copied_gos(
-      {failure.request.to_request(),
-       last_frame - frame_rate.count_frames(failure.interval.uncertainty)},
-      last_frame, *state.shows.get_loaded());
+  const StampedRequest stamped{failure.request.to_request(),
+                               last_frame - frame_rate.count_frames(failure.interval.uncertainty)};
+  if (auto originals = state.broadcast_filter.list_originals(stamped); !originals.empty())
+    return originals;
+  return state.go_filter.list_copied_gos(stamped, last_frame, *state.shows.get_loaded());
 }
 
 bool GoFailureTracker::is_resolved(const Failure& failure, LogIndex decision_index) const {

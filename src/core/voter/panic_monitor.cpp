@@ -107,7 +107,8 @@ void PanicMonitor::observe_answer(const AttemptReply& answer) {
   if (panic == pending_mutes_.end()) return;
   // The voter that received the original of a duplicate monitors that.
   if (answer.reply.status == ReplyStatus::kAcknowledged ||
-      answer.reply.reason == RefusalReason::kDuplicateGo) {
+      answer.reply.reason == RefusalReason::kDuplicateGo ||
+      answer.reply.reason == RefusalReason::kBroadcastCopy) {
     pending_mutes_.erase(panic);
   } else {
     panic->second.deadline = std::min(panic->second.deadline, context_.now);

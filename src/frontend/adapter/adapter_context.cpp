@@ -15,6 +15,8 @@ constexpr std::size_t kMaxDatagramBytes = 65'536;
 constexpr int kMaxDatagramsPerEvent = 32;
 /// The backlog of a stall is read for this long, so that the hub can sort all of it.
 constexpr Duration kMaxBacklogReadTime = 50ms;
+/// An interface may get its address after the start, and loses its groups if it is created again.
+constexpr Duration kGroupJoinInterval = 1s;
 
 Ipv4Address resolve_host(const std::string& host_name) {
   const auto address = resolve_address(host_name, 0);
@@ -56,6 +58,7 @@ struct AdapterContext::DatagramPort {
 
   Socket socket;
   std::size_t address_index = 0;
+  bool is_shared = false;
   std::vector<DatagramHandler> handlers;
   ReadWatch watch;
 };
@@ -123,7 +126,29 @@ std::vector<const Socket*> AdapterContext::listen_for_datagrams(const InputEndpo
     if (!is_broadcast_port(config_, endpoint.port)) socket.reserve_port();
     sockets.push_back(&socket);
   }
+  if (!endpoint.is_on_all_voters) return sockets;
+  for (const Ipv4Address address : config_.broadcast_addresses) {
+    Socket& socket = add_handler(address);
+    datagram_ports_.at({{address, endpoint.port}, 0})->is_shared = true;
+    // The kernel gives a reply from this socket the address of the outgoing interface.
+    sockets.push_back(&socket);
+    if (is_multicast_address(address)) {
+      repeat_control_task(hub_, kGroupJoinInterval,
+                          [this, &socket, address] { join_group(socket, address); });
+    }
+  }
   return sockets;
+}
+
+void AdapterContext::join_group(Socket& socket, Ipv4Address group) {
+  for (const Ipv4Address address : addresses_) {
+    // ENODEV means that the host does not have `address` at present.
+    if (const int error = socket.join_group(group, address); error != 0 && error != ENODEV) {
+      input_log_.write_warning(fmt::format("cannot join the multicast group {} on {}: {}",
+                                           format_ipv4_address(group), format_ipv4_address(address),
+                                           std::generic_category().message(error)));
+    }
+  }
 }
 
 void AdapterContext::listen_for_midi(const std::filesystem::path& path, MidiHandler handler) {
@@ -138,6 +163,7 @@ void AdapterContext::receive_datagrams(DatagramPort& port) {
     auto datagram = port.socket.receive_bytes(receive_buffer_);
     if (!datagram || datagram->bytes.empty()) return;
     datagram->address_index = port.address_index;
+    datagram->is_shared = port.is_shared;
     if (const auto console = admit_sender(datagram->sender.host)) {
       for (const auto& handler : port.handlers) handler(*datagram, *console);
     }
@@ -184,7 +210,8 @@ Result<> AdapterContext::submit_command(ConsoleCommand command, const CommandOri
   auto on_reply = [this, on_result = std::move(on_result), request_id = request.request_id,
                    console = origin.console,
                    description = describe_command(command)](const Reply& reply) {
-    if (reply.status != ReplyStatus::kAcknowledged) {
+    if (reply.status != ReplyStatus::kAcknowledged &&
+        reply.reason != RefusalReason::kBroadcastCopy) {
       failure_log_.write_warning(fmt::format(
           "{} from {} was not acknowledged: {} request_id={}", description, console,
           reply.status == ReplyStatus::kRefused ? get_reason_code(reply.reason) : "unconfirmed",

@@ -38,7 +38,8 @@ class AdapterContext {
   [[nodiscard]] const std::vector<Ipv4Address>& get_addresses() const { return addresses_; }
   [[nodiscard]] IgnoredGos& get_ignored_gos() { return ignored_gos_; }
 
-  /// Returns the sockets on this voter's addresses. Throws std::system_error if it cannot bind.
+  /// Returns the sockets on this voter's addresses, and then those on the broadcast addresses if
+  /// all voters have `endpoint`. Throws std::system_error if it cannot bind.
   std::vector<const Socket*> listen_for_datagrams(const InputEndpoint& endpoint,
                                                   const DatagramHandler& handler);
   void listen_for_midi(const std::filesystem::path& path, MidiHandler handler);
@@ -55,11 +56,15 @@ class AdapterContext {
 
   /// For the protocol thread: the show time minus the local time.
   void set_clock_offset(Duration offset) { clock_offset_.store(offset, std::memory_order_relaxed); }
+  /// For the protocol thread.
+  void set_leader(bool is_leader) { is_leader_.store(is_leader, std::memory_order_relaxed); }
+  [[nodiscard]] bool is_leader() const { return is_leader_.load(std::memory_order_relaxed); }
 
  private:
   struct DatagramPort;
   struct MidiPort;
 
+  void join_group(Socket& socket, Ipv4Address group);
   void receive_datagrams(DatagramPort& port);
   [[nodiscard]] Arrival get_level_arrival(const CommandOrigin& origin) const;
 
@@ -67,6 +72,7 @@ class AdapterContext {
   const ControlConfig& config_;
   std::vector<Ipv4Address> addresses_;
   std::atomic<Duration> clock_offset_{Duration::min()};
+  std::atomic<bool> is_leader_{false};
   std::vector<char> receive_buffer_;
   IgnoredGos ignored_gos_;
   /// A fader value behind this request in its stream must not count as older.

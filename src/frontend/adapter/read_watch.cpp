@@ -3,6 +3,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
 
 namespace cuelock {
 
@@ -32,6 +33,14 @@ ReadWatch::~ReadWatch() {
 
 void post_control_task(ControlHub& hub, std::function<void()> task) {
   boost::asio::post(hub.get_io_context(), std::move(task));
+}
+
+void repeat_control_task(ControlHub& hub, Duration interval, std::function<void()> task) {
+  task();
+  const auto timer = std::make_shared<boost::asio::steady_timer>(hub.get_io_context(), interval);
+  timer->async_wait([&hub, interval, timer, task = std::move(task)](boost::system::error_code) {
+    repeat_control_task(hub, interval, task);
+  });
 }
 
 }  // namespace cuelock

@@ -26,5 +26,7 @@ class ReadWatch {
 
 /// Runs `task` on the control thread. Any thread may call it.
 void post_control_task(ControlHub& hub, std::function<void()> task);
+/// Runs `task` now, and then on the control thread after each `interval`.
+void repeat_control_task(ControlHub& hub, Duration interval, std::function<void()> task);
 
 }  // namespace cuelock

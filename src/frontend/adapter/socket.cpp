@@ -43,6 +43,13 @@ void Socket::reserve_port() {
   set_socket_option(descriptor_.get(), SOL_SOCKET, SO_REUSEADDR, 0);
 }
 
+int Socket::join_group(Ipv4Address group, Ipv4Address interface_address) {
+  const ip_mreq request{{htonl(group.value)}, {htonl(interface_address.value)}};
+  const int result =
+      ::setsockopt(descriptor_.get(), IPPROTO_IP, IP_ADD_MEMBERSHIP, &request, sizeof request);
+  return result == 0 || errno == EADDRINUSE ? 0 : errno;
+}
+
 std::optional<std::pair<Socket, SocketAddress>> Socket::accept_connection() {
   sockaddr_in peer{};
   socklen_t peer_bytes = sizeof peer;

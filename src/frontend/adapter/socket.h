@@ -22,8 +22,10 @@ struct ReceivedBytes {
   /// When the kernel received them.
   LocalTime arrival;
   SocketAddress sender;  ///< UDP
-  /// The index in AdapterContext::get_addresses at which a unicast datagram has arrived.
+  /// Selects the socket for a reply, in the result of AdapterContext::listen_for_datagrams.
   std::size_t address_index = 0;
+  /// It was sent to one of `control.broadcast_addresses`, so the other voters have it too.
+  bool is_shared = false;
 };
 
 /// A non-blocking UDP socket, TCP listener or TCP connection.
@@ -35,6 +37,8 @@ class Socket {
 
   /// Makes later binds to this UDP port fail, on its address and on the wildcard address.
   void reserve_port();
+  /// Joins `group` on the interface that has `interface_address`. Returns 0 or an errno value.
+  [[nodiscard]] int join_group(Ipv4Address group, Ipv4Address interface_address);
 
   /// Returns the connection and its peer.
   [[nodiscard]] std::optional<std::pair<Socket, SocketAddress>> accept_connection();

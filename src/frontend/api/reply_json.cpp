@@ -100,6 +100,8 @@ constexpr auto kReasons = std::to_array<ReasonDescription>({
      "The file was edited from an export of another show than the loaded one, whose changes it "
      "would discard. Repeat the edit in a new export, or load it with `--force` or without "
      "base_revision."},
+    {RefusalReason::kBroadcastCopy, "broadcast_copy", 409,
+     "Another voter has submitted the same broadcast datagram. See the result of that request."},
     {RefusalReason::kNoQuorum, "no_quorum", 503,
      "This voter cannot reach a leader. Retry on another voter with the same request_id."},
     {RefusalReason::kSinkUnavailable, "sink_unavailable", 503,

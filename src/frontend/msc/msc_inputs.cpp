@@ -43,8 +43,9 @@ void handle_datagram(AdapterContext& context, const MscInputConfig& input,
   }
   const auto profile = remove_grandma_header(bytes) ? MscProfile::kGrandMa : input.profile;
   const auto prefix =
-      input.endpoint.broadcast_address
-          ? format_broadcast_prefix(sender_console, datagram.bytes, input.endpoint.voter)
+      datagram.is_shared || input.endpoint.broadcast_address
+          ? format_broadcast_prefix(sender_console, datagram.bytes, context.get_hub().get_node(),
+                                    datagram.is_shared ? kSharedMscIdPrefix : kBroadcastIdPrefix)
           : "msc";
   for (const auto& message : MidiParser().parse_bytes(bytes))
     handle_message(context, input, profile, message, {prefix, console, {datagram.arrival}});

@@ -3,6 +3,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "api/reply_json.h"
+#include "model/broadcast_id.h"
 #include "osc/osc_command_reader.h"
 #include "system/clock.h"
 
@@ -12,6 +13,7 @@ namespace {
 using enum OscSessionMessage::Type;
 
 constexpr std::size_t kMaxHeldPacketCount = 256;
+constexpr Duration kMaxSharedPacketAge = 100ms;
 
 OscMessage make_reply(const std::string& address, bool succeeded, boost::json::value data) {
   const boost::json::object json{
@@ -27,13 +29,21 @@ bool names_asset(const OscMessage& message) {
 
 OscServer::OscServer(AdapterContext& context, std::uint16_t port)
     : context_(context),
-      udp_sockets_(context.listen_for_datagrams({.port = port},
-                                                [this](const auto& datagram, const auto& console) {
-                                                  handle_packet({console, datagram.sender, 0,
-                                                                 datagram.address_index},
-                                                                datagram.bytes, {datagram.arrival});
-                                                })),
+      udp_sockets_(
+          context.listen_for_datagrams({.port = port, .is_on_all_voters = true},
+                                       std::bind_front(&OscServer::handle_datagram, this))),
       tcp_listener_(context, port, std::bind_front(&OscServer::handle_packet, this)) {}
+
+void OscServer::handle_datagram(const ReceivedBytes& datagram, const std::string& console) {
+  OscPeer peer{console, datagram.sender, 0, datagram.address_index};
+  if (datagram.is_shared) {
+    peer.id_prefix = format_broadcast_prefix(console, datagram.bytes, context_.get_hub().get_node(),
+                                             kSharedOscIdPrefix);
+    peer.is_shared = true;
+    peer.is_stale = read_monotonic_clock() - datagram.arrival > kMaxSharedPacketAge;
+  }
+  handle_packet(peer, datagram.bytes, {datagram.arrival});
+}
 
 void OscServer::handle_packet(const OscPeer& peer, std::string_view packet, Arrival arrival) {
   expire_sessions();
@@ -122,13 +132,15 @@ void OscServer::submit_batch(const OscPeer& peer, OscBatch batch, Arrival arriva
   if (batch.delay > (rig.lead_frames - 1) * rig.frame_rate.get_period())
     due_time = arrival.latest + batch.delay;
   const auto result = context_.submit_command(
-      std::move(batch.command), {"osc", peer.console, arrival}, due_time,
+      std::move(batch.command), {peer.id_prefix, peer.console, arrival}, due_time,
       [this, &rig, peer, address = batch.address](const std::string& request_id,
                                                   const Reply& reply) {
+        if (reply.reason == RefusalReason::kBroadcastCopy) return;
         const bool succeeded = reply.status == ReplyStatus::kAcknowledged;
         const auto* session = find_session(peer);
         if (!succeeded || (session != nullptr && session->always_reply))
-          send_message(peer, make_reply(address, succeeded, encode_reply(request_id, reply, rig)));
+          send_message(peer, make_reply(address, succeeded, encode_reply(request_id, reply, rig)),
+                       /*is_logged_result=*/reply.log_index != LogIndex());
       });
   if (!result) reject_input(peer, batch.address, result.error());
 }
@@ -166,6 +178,7 @@ void OscServer::change_setting(const OscPeer& peer, const OscSessionMessage& mes
   if (message.type != kUpdates) return;
 
   session->peer = peer;
+  session->peer.is_stale = false;
   session->feedback = message.value != 0 ? std::optional(FeedbackTracker()) : std::nullopt;
   if (!subscription_)
     subscription_ =
@@ -180,6 +193,8 @@ void OscServer::send_feedback(const StatusUpdate& update) {
   for (auto& session : sessions_) {
     if (!session.feedback) continue;
     has_subscriber = true;
+    // A voter that becomes the leader starts by sending every value.
+    if (session.peer.is_shared && !context_.is_leader()) session.feedback.emplace();
     for (const auto& message : session.feedback->select_messages(values))
       send_message(session.peer, message);
   }
@@ -209,7 +224,10 @@ void OscServer::reject_input(const OscPeer& peer, const std::string& address, co
                                 encode_refusal(reason_code, error.message, /*final=*/false)));
 }
 
-void OscServer::send_message(const OscPeer& peer, const OscMessage& message) {
+void OscServer::send_message(const OscPeer& peer, const OscMessage& message,
+                             bool is_logged_result) {
+  // Of a shared packet, the log has one result that is no copy. The leader sends everything else.
+  if (peer.is_shared && !is_logged_result && (peer.is_stale || !context_.is_leader())) return;
   const auto packet = encode_osc_message(message);
   if (peer.connection_id != 0) return tcp_listener_.send_packet(peer.connection_id, packet);
   const auto* session = find_session(peer);

@@ -28,6 +28,7 @@ class OscServer {
     std::optional<FeedbackTracker> feedback;
   };
 
+  void handle_datagram(const ReceivedBytes& datagram, const std::string& console);
   void handle_packet(const OscPeer& peer, std::string_view packet, Arrival arrival);
   [[nodiscard]] Result<OscTranslation> translate_messages(const std::vector<OscMessage>& messages,
                                                           LocalTime arrival);
@@ -49,7 +50,7 @@ class OscServer {
   void expire_sessions();
   void reject_input(const OscPeer& peer, const std::string& address, const Error& error,
                     std::string_view reason_code = "invalid_request");
-  void send_message(const OscPeer& peer, const OscMessage& message);
+  void send_message(const OscPeer& peer, const OscMessage& message, bool is_logged_result = false);
 
   AdapterContext& context_;
   std::vector<const Socket*> udp_sockets_;

@@ -15,6 +15,12 @@ struct OscPeer {
   std::uint64_t connection_id = 0;
   /// For UDP: ReceivedBytes::address_index.
   std::size_t address_index = 0;
+  /// Of the request ids.
+  std::string id_prefix = "osc";
+  /// ReceivedBytes::is_shared
+  bool is_shared = false;
+  /// The shared packet waited through a stall, in which another voter may have become the leader.
+  bool is_stale = false;
 };
 
 /// The TCP connections of the OSC server.

@@ -62,9 +62,9 @@ void check_port_is_free(const TableReader& table, const ClusterConfig& cluster,
 }
 
 InputEndpoint read_shared_endpoint(const TableReader& table, const ClusterConfig& cluster) {
-  for (const std::string_view key : {"path", "broadcast"}) {
-    if (table.contains(key)) table.reject_key(key, "excludes voter = \"all\"");
-  }
+  if (table.contains("path")) table.reject_key("path", "excludes voter = \"all\"");
+  if (table.contains("broadcast"))
+    table.reject_key("broadcast", "excludes voter = \"all\"; use control.broadcast_addresses");
   InputEndpoint endpoint{.is_on_all_voters = true};
   endpoint.port = table.get_integer("port", {1, UINT16_MAX});
   check_port_is_free(table, cluster, endpoint);
@@ -206,6 +206,26 @@ std::vector<Ipv4Address> read_floating_addresses(const TableReader& table,
   return addresses;
 }
 
+std::vector<Ipv4Address> read_broadcast_addresses(const TableReader& table,
+                                                  const ClusterConfig& cluster,
+                                                  const std::vector<Ipv4Address>& floating) {
+  constexpr std::string_view kKey = "broadcast_addresses";
+  auto addresses = read_addresses(table, kKey);
+  for (const Ipv4Address address : addresses) {
+    const auto text = format_ipv4_address(address);
+    const bool is_unicast = std::ranges::count(floating, address) > 0 ||
+                            std::ranges::any_of(cluster.nodes, [&](const NodeConfig& node) {
+                              return std::ranges::count(node.list_hosts(), text) > 0;
+                            });
+    if (is_unicast || (!is_multicast_address(address) && address.value % 4 != 3)) {
+      table.reject_key(kKey, fmt::format("has {}; it must be a broadcast or multicast address, "
+                                         "such as 192.0.2.255 or 239.255.78.12",
+                                         text));
+    }
+  }
+  return addresses;
+}
+
 std::map<Ipv4Address, std::string> read_console_names(const TableReader& table) {
   constexpr std::size_t kMaxNameBytes = 64;
   std::map<Ipv4Address, std::string> names;
@@ -242,6 +262,10 @@ std::vector<InputEndpoint> ControlConfig::list_endpoints() const {
   return endpoints;
 }
 
+bool is_multicast_address(Ipv4Address address) {
+  return IN_MULTICAST(address.value);
+}
+
 std::string format_ipv4_address(Ipv4Address address) {
   const auto get_byte = [&](unsigned shift) { return (address.value >> shift) & 0xffU; };
   return fmt::format("{}.{}.{}.{}", get_byte(24), get_byte(16), get_byte(8), get_byte(0));
@@ -251,14 +275,15 @@ ControlConfig read_control_config(const TableReader& root, const ClusterConfig& 
   ControlConfig config;
   if (!root.contains("control")) return config;
   const auto table = root.get_table("control");
-  table.reject_unknown_keys(
-      {"allowed_sources", "consoles", "osc_reply_port", "floating_addresses", "msc", "timecode"});
+  table.reject_unknown_keys({"allowed_sources", "consoles", "osc_reply_port", "floating_addresses",
+                             "broadcast_addresses", "msc", "timecode"});
   if (table.contains("allowed_sources"))
     config.allowed_sources = read_subnets(table, "allowed_sources");
   if (table.contains("consoles"))
     config.console_names = read_console_names(table.get_table("consoles"));
   config.osc_reply_port = table.get_integer("osc_reply_port", {1, UINT16_MAX}, 0);
   config.floating_addresses = read_floating_addresses(table, cluster);
+  config.broadcast_addresses = read_broadcast_addresses(table, cluster, config.floating_addresses);
   for (const auto& input : table.get_optional_tables("msc", kMaxEntryCount))
     config.msc_inputs.push_back(read_msc_input(input, cluster, config.msc_inputs));
   for (const auto& input : table.get_optional_tables("timecode", kMaxEntryCount)) {

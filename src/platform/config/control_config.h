@@ -90,6 +90,8 @@ struct ControlConfig {
   std::uint16_t osc_reply_port = 0;
   /// Every voter listens on these too. Another program assigns each to one host at a time.
   std::vector<Ipv4Address> floating_addresses;
+  /// Broadcast or multicast. Every voter receives OSC and the MSC inputs of all voters on these.
+  std::vector<Ipv4Address> broadcast_addresses;
   std::vector<MscInputConfig> msc_inputs;
   std::vector<TimecodeReaderConfig> timecode_readers;
 
@@ -99,6 +101,7 @@ struct ControlConfig {
   [[nodiscard]] std::vector<InputEndpoint> list_endpoints() const;
 };
 
+[[nodiscard]] bool is_multicast_address(Ipv4Address address);
 [[nodiscard]] std::string format_ipv4_address(Ipv4Address address);
 
 /// Reads the optional table `control` of `root`. `cluster` must have its nodes.

@@ -107,6 +107,7 @@ void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& l
     name_reporter.report_changes(voter, hub, *name_loader);
     if (const auto now = loop.get_context().now; const auto show_time = voter.get_show_time(now))
       adapters.set_clock_offset(show_time->time_since_epoch() - now.time_since_epoch());
+    adapters.set_leader(voter.get_raft().is_leader());
     const auto next_priority = voter.is_recovering() ? Priority::kNormal : Priority::kVoter;
     if (std::exchange(priority, next_priority) != next_priority) set_thread_priority(priority);
     hub.deliver_replies(voter.take_replies());

@@ -77,15 +77,20 @@ std::string describe_access_error(const std::filesystem::path& path, int mode) {
 
 std::vector<std::string> list_input_errors(const LocalEndpoint& endpoint) {
   std::vector<std::string> errors;
+  const auto check_broadcast_address = [&](Ipv4Address address) {
+    if (!is_multicast_address(address) && !is_local_address({htonl(address.value)}))
+      errors.push_back("has no interface with the broadcast address " +
+                       format_ipv4_address(address));
+  };
+  if (endpoint.node && endpoint.config.rig.get_role(*endpoint.node) == Role::kVoter)
+    std::ranges::for_each(endpoint.config.control.broadcast_addresses, check_broadcast_address);
   for (const InputEndpoint& input : endpoint.config.control.list_endpoints()) {
     if (!endpoint.node || !input.is_on_voter(*endpoint.node)) continue;
     if (!input.path.empty()) {
       const auto error = describe_access_error(input.path, R_OK);
       if (!error.empty()) errors.push_back("cannot read " + error);
-    } else if (const auto address = input.broadcast_address;
-               address && !is_local_address({htonl(address->value)})) {
-      errors.push_back("has no interface with the broadcast address " +
-                       format_ipv4_address(*address));
+    } else if (input.broadcast_address) {
+      check_broadcast_address(*input.broadcast_address);
     }
   }
   return errors;
@@ -144,6 +149,7 @@ std::uint64_t hash_control(const ClusterConfig& config) {
   const ControlConfig& control = config.control;
   std::string text = std::to_string(control.osc_reply_port);
   for (const auto address : control.floating_addresses) text += fmt::format(" {}", address.value);
+  for (const auto address : control.broadcast_addresses) text += fmt::format(",{}", address.value);
   for (const auto& [address, mask] : control.allowed_sources) {
     text += fmt::format("\n{}/{}", address.value, mask);
   }

@@ -20,6 +20,7 @@ void PerformanceSummary::add_request(const verify::LoggedRequest& logged,
   const StampedRequest& stamped = logged.stamped;
   // The leader's own entries, such as timecode anchors, have no request id.
   if (stamped.request.request_id.empty()) return;
+  if (logged.refusal_reason == RefusalReason::kBroadcastCopy) return;
   if (logged.refused) {
     refusals.add_row(logged);
     ++refusal_counts[logged.refusal_reason];

@@ -44,6 +44,8 @@ TEST(ControlConfig, RejectsInvalidSharedInputs) {
       {R"(floating_addresses = ["239.1.1.1"])", "not a unicast address"},
       {R"(floating_addresses = ["0.0.0.0"])", "not a unicast address"},
       {R"(floating_addresses = ["192.0.2.10", "192.0.2.10"])", "has 192.0.2.10 twice"},
+      {R"(broadcast_addresses = ["192.0.2.10"])", "must be a broadcast or multicast address"},
+      {"floating_addresses = ['192.0.2.11']\nbroadcast_addresses = ['192.0.2.11']", "must be a"},
       {R"(msc = [{voter = "all", path = "midi"}])", "excludes voter"},
       {R"(msc = [{voter = "all", port = 1, broadcast = "192.0.2.255"}])", "excludes voter"},
       {R"(msc = [{voter = "all", port = 7812}])", "voter-0 already uses"},
