@@ -72,4 +72,18 @@ that have no log entry, unless the packet has waited 100 ms in a stall.
 Inputs with their own `broadcast` key keep the old path. Their copies belong to different consoles of a group, and the group's rule must see each: otherwise
 it would refuse a console's next GO as the missing copy. That path can be deleted together with the key.
 
-The cost is one log entry per voter and command. The random simulator does not generate broadcasts; `BroadcastFaultTest` fails the leader at 12 delays.
+The cost is one log entry per voter and command. `scripts/simulate` does not generate broadcasts; `BroadcastFaultTest` fails the leader at 12 delays.
+
+### Review
+
+`RandomBroadcastTest` sends GOs and panics, also from grouped consoles, while one voter stalls, restarts, is partitioned or misses datagrams. It and a reading found:
+
+| Defect | Change |
+| --- | --- |
+| A stalled voter ran a panic again, because a stale panic gets the present frame. It stopped a GO of the last 8 ms of the stall. | `PanicMonitor` looks for the original at the frame of the arrival. |
+| A stalled voter raised `go_refused` for a backup desk's GO, whose first copy was a duplicate. | `GoFailureTracker` searches up to the last broadcast. |
+| Past time tags shared a request, so voters with different wall clocks divided a bundle differently, and its later part could run twice. | A shared bundle is divided by time tag. |
+| The requests of one datagram had one hash, and matched by position. If one voter omitted the first, that was lost and the second could run twice. | The hash includes the time tag, or the MSC port and the index of the message. |
+
+Open: [a panic mutes](bugs/broadcast-panic-mutes.md), [a late copy fires](bugs/late-broadcast-copy-fires-again.md), and
+[a passed GO is lost](bugs/passed-broadcast-is-double-press.md).

@@ -3,6 +3,7 @@
 #include <array>
 #include <span>
 
+#include "model/broadcast_id.h"
 #include "player/player.h"
 #include "sink/sink.h"
 #include "voter/voter.h"
@@ -130,7 +131,8 @@ void Host::enqueue_request(AttemptId attempt, Request request, Arrival backlog) 
   enqueue_input([this, attempt, backlog, queued = std::move(request)](LocalTime arrival) {
     auto interval = backlog;
     interval.latest = arrival;
-    if (has_verb(queued, is_panic)) interval = get_stream_arrival(arrival);
+    if (has_verb(queued, is_panic) && !queued.request_id.starts_with(kSharedOscIdPrefix))
+      interval = get_stream_arrival(arrival);
     process_->voter->submit_request(attempt, EncodedRequest(queued), interval);
   });
 }

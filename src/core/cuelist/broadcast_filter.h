@@ -18,6 +18,9 @@ class BroadcastFilter {
 
   /// The entries that `stamped` may copy, in log order. The first is its original.
   [[nodiscard]] std::vector<LogIndex> list_originals(const StampedRequest& stamped) const;
+  [[nodiscard]] LogIndex get_last_index() const {
+    return originals_.empty() ? LogIndex() : originals_.back().index;
+  }
   /// For a request that is no copy, whether it was accepted or refused.
   void add_original(LogIndex index, const StampedRequest& stamped);
   /// `stamped.target_index` is the original.

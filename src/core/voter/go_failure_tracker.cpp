@@ -29,8 +29,10 @@ void GoFailureTracker::observe_frame(ShowFrame frame) {
 void GoFailureTracker::follow_state_machine(LogIndex decision_index) {
   if (!is_raised_) return;
   // The log may have had the original before this GO was submitted. A new leader can replace an
-  // uncommitted one.
-  const auto last_index = std::min(decision_index, state_machine_.get_state().last_go_index);
+  // uncommitted one. A broadcast that was refused as a duplicate does not advance `last_go_index`.
+  const auto& state = state_machine_.get_state();
+  const auto last_index = std::min(
+      decision_index, std::max(state.last_go_index, state.broadcast_filter.get_last_index()));
   const bool is_copy = failures_.back().received_frame &&
                        std::exchange(searched_index_, last_index) != last_index &&
                        has_original(last_index);

@@ -82,7 +82,13 @@ void PanicMonitor::handle_stale_panic(HeldRequest held, LogIndex release_index) 
   const auto* record = state_machine_.find_record(held.request.id_hash, state.get_request_scope());
   const bool has_run = record != nullptr && record->fingerprint == held.request.fingerprint &&
                        record->get_reply().status == ReplyStatus::kAcknowledged;
-  if (has_run || has_resumed_after(held.arrival.latest) || (has_other_panic && !is_order_unknown)) {
+  // The leader would not recognise this copy, because a stale panic gets the present frame. The
+  // clock of the original's voter can be a frame behind.
+  const bool is_broadcast_copy =
+      last_frame && state.stamped_panic.first + 1 >= *last_frame &&
+      !state.broadcast_filter.list_originals({held.request.to_request(), *last_frame}).empty();
+  if (has_run || is_broadcast_copy || has_resumed_after(held.arrival.latest) ||
+      (has_other_panic && !is_order_unknown)) {
     context_.record_event("stale_panic_superseded");
     pending_mutes_.erase(held.attempt);
     replies_.push_back({held.attempt, make_command_reply(RefusalReason::kSuperseded)});

@@ -42,13 +42,18 @@ void handle_datagram(AdapterContext& context, const MscInputConfig& input,
         "MSC", console, fmt::format("a datagram may have at most {} bytes", kMaxMscDatagramBytes));
   }
   const auto profile = remove_grandma_header(bytes) ? MscProfile::kGrandMa : input.profile;
-  const auto prefix =
-      datagram.is_shared || input.endpoint.broadcast_address
-          ? format_broadcast_prefix(sender_console, datagram.bytes, context.get_hub().get_node(),
-                                    datagram.is_shared ? kSharedMscIdPrefix : kBroadcastIdPrefix)
-          : "msc";
-  for (const auto& message : MidiParser().parse_bytes(bytes))
+  const auto voter = context.get_hub().get_node();
+  auto prefix = input.endpoint.broadcast_address
+                    ? format_broadcast_prefix(sender_console, datagram.bytes, voter)
+                    : "msc";
+  for (std::size_t index = 0; const auto& message : MidiParser().parse_bytes(bytes)) {
+    // Another voter may ignore one of the messages, or read two ports in the other order.
+    if (datagram.is_shared) {
+      const auto key = fmt::format("{} {} {}", input.endpoint.port, index++, datagram.bytes);
+      prefix = format_broadcast_prefix(sender_console, key, voter, kSharedMscIdPrefix);
+    }
     handle_message(context, input, profile, message, {prefix, console, {datagram.arrival}});
+  }
 }
 
 }  // namespace

@@ -37,8 +37,7 @@ OscServer::OscServer(AdapterContext& context, std::uint16_t port)
 void OscServer::handle_datagram(const ReceivedBytes& datagram, const std::string& console) {
   OscPeer peer{console, datagram.sender, 0, datagram.address_index};
   if (datagram.is_shared) {
-    peer.id_prefix = format_broadcast_prefix(console, datagram.bytes, context_.get_hub().get_node(),
-                                             kSharedOscIdPrefix);
+    peer.datagram_hash = hash_bytes(datagram.bytes);
     peer.is_shared = true;
     peer.is_stale = read_monotonic_clock() - datagram.arrival > kMaxSharedPacketAge;
   }
@@ -51,10 +50,10 @@ void OscServer::handle_packet(const OscPeer& peer, std::string_view packet, Arri
   const auto messages = decode_osc_packet(packet);
   if (!messages)
     return context_.report_ignored_input("OSC", peer.console, messages.error().message);
-  auto translation = translate_messages(*messages, arrival.latest);
+  auto translation = translate_messages(peer, *messages, arrival.latest);
   if (!translation && std::ranges::any_of(*messages, names_asset) &&
       context_.get_hub().reload_media_names()) {
-    translation = translate_messages(*messages, arrival.latest);
+    translation = translate_messages(peer, *messages, arrival.latest);
   }
   if (!translation && is_unknown_surface(translation.error()))
     return hold_packet(peer, *messages, arrival);
@@ -79,7 +78,7 @@ void OscServer::hold_packet(const OscPeer& peer, const std::vector<OscMessage>& 
       [this, &hub, peer, messages, arrival,
        direct_count = hub.get_command_count() - held_command_count_](const Reply& reply) {
         --held_packet_count_;
-        auto translation = translate_messages(messages, arrival.latest);
+        auto translation = translate_messages(peer, messages, arrival.latest);
         if (!translation && reply.status != ReplyStatus::kAcknowledged)
           return refuse_held_packet(peer, messages, reply.reason);
         // No command waits behind a held packet, so that must not run after one.
@@ -105,9 +104,9 @@ void OscServer::record_ignored_gos(const OscPeer& peer, const std::vector<OscMes
                                    Arrival arrival) {
   for (const auto& message : messages) {
     if (!message.address.ends_with("/fire")) continue;
-    const auto translate_go = [this, go = OscMessage{message.address, {}, message.time_tag},
+    const auto translate_go = [this, peer, go = OscMessage{message.address, {}, message.time_tag},
                                arrival] {
-      return translate_messages({go}, arrival.latest).value_or(OscTranslation()).batches;
+      return translate_messages(peer, {go}, arrival.latest).value_or(OscTranslation()).batches;
     };
     if (!translate_go().empty()) continue;
     context_.get_ignored_gos().add_go(arrival, [this, peer, translate_go](Arrival go_arrival) {
@@ -118,11 +117,13 @@ void OscServer::record_ignored_gos(const OscPeer& peer, const std::vector<OscMes
   }
 }
 
-Result<OscTranslation> OscServer::translate_messages(const std::vector<OscMessage>& messages,
+Result<OscTranslation> OscServer::translate_messages(const OscPeer& peer,
+                                                     const std::vector<OscMessage>& messages,
                                                      LocalTime arrival) {
   const auto& hub = context_.get_hub();
   const auto wall_time = std::chrono::system_clock::now() - (read_monotonic_clock() - arrival);
-  return translate_osc_messages(messages, *hub.get_show(), hub.get_names(), wall_time);
+  return translate_osc_messages(messages, *hub.get_show(), hub.get_names(), wall_time,
+                                peer.is_shared);
 }
 
 void OscServer::submit_batch(const OscPeer& peer, OscBatch batch, Arrival arrival) {
@@ -131,8 +132,14 @@ void OscServer::submit_batch(const OscPeer& peer, OscBatch batch, Arrival arriva
   std::optional<LocalTime> due_time;
   if (batch.delay > (rig.lead_frames - 1) * rig.frame_rate.get_period())
     due_time = arrival.latest + batch.delay;
+  // With the time tag in the id, a voter that omits one batch cannot shift the others.
+  const auto id_prefix =
+      peer.is_shared ? format_broadcast_prefix(
+                           peer.console, fmt::format("{} {}", peer.datagram_hash, batch.time_tag),
+                           context_.get_hub().get_node(), kSharedOscIdPrefix)
+                     : "osc";
   const auto result = context_.submit_command(
-      std::move(batch.command), {peer.id_prefix, peer.console, arrival}, due_time,
+      std::move(batch.command), {id_prefix, peer.console, arrival}, due_time,
       [this, &rig, peer, address = batch.address](const std::string& request_id,
                                                   const Reply& reply) {
         if (reply.reason == RefusalReason::kBroadcastCopy) return;

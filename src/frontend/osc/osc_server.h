@@ -30,7 +30,8 @@ class OscServer {
 
   void handle_datagram(const ReceivedBytes& datagram, const std::string& console);
   void handle_packet(const OscPeer& peer, std::string_view packet, Arrival arrival);
-  [[nodiscard]] Result<OscTranslation> translate_messages(const std::vector<OscMessage>& messages,
+  [[nodiscard]] Result<OscTranslation> translate_messages(const OscPeer& peer,
+                                                          const std::vector<OscMessage>& messages,
                                                           LocalTime arrival);
   void submit_translation(const OscPeer& peer, const std::vector<OscMessage>& messages,
                           Result<OscTranslation> translation, Arrival arrival);

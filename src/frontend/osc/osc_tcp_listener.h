@@ -15,8 +15,8 @@ struct OscPeer {
   std::uint64_t connection_id = 0;
   /// For UDP: ReceivedBytes::address_index.
   std::size_t address_index = 0;
-  /// Of the request ids.
-  std::string id_prefix = "osc";
+  /// Set if `is_shared`.
+  std::uint64_t datagram_hash = 0;
   /// ReceivedBytes::is_shared
   bool is_shared = false;
   /// The shared packet waited through a stall, in which another voter may have become the leader.

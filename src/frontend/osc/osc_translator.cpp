@@ -24,13 +24,15 @@ std::optional<OscSessionMessage> read_session_message(OscMessageReader& reader,
   return std::nullopt;
 }
 
-Result<> merge_batch(OscBatch addition, std::vector<OscBatch>& batches) {
+Result<> merge_batch(OscBatch addition, bool is_shared, std::vector<OscBatch>& batches) {
   if (addition.delay > kTimeTagHorizon) {
     return make_error("the time tag is {} s ahead of this voter's clock; the limit is {} s",
                       addition.delay / 1s, kTimeTagHorizon / 1s);
   }
-  auto batch = std::ranges::find(batches, addition.delay, &OscBatch::delay);
-  if (batch == batches.end()) batch = batches.insert(batch, {addition.address, addition.delay});
+  auto batch = is_shared ? std::ranges::find(batches, addition.time_tag, &OscBatch::time_tag)
+                         : std::ranges::find(batches, addition.delay, &OscBatch::delay);
+  if (batch == batches.end())
+    batch = batches.insert(batch, {addition.address, addition.delay, {}, addition.time_tag});
   auto& [operations, muted, group_references] = batch->command;
   for (auto& reference : addition.command.group_references) {
     for (const auto& operation : operations) reference.action_index += operation.actions.size();
@@ -55,7 +57,8 @@ Result<> merge_batch(OscBatch addition, std::vector<OscBatch>& batches) {
 
 Result<OscTranslation> translate_osc_messages(const std::vector<OscMessage>& messages,
                                               const Show& show, const NameIndex& names,
-                                              std::chrono::system_clock::time_point now) {
+                                              std::chrono::system_clock::time_point now,
+                                              bool is_shared) {
   OscTranslation translation;
   std::int64_t work_budget = kOscWorkBudget;
   for (const auto& message : messages) {
@@ -73,12 +76,12 @@ Result<OscTranslation> translate_osc_messages(const std::vector<OscMessage>& mes
     }
     if (reader.get_error()) return make_error("{}: {}", message.address, *reader.get_error());
     if (command == ConsoleCommand()) continue;
-    const auto result = merge_batch(
-        {message.address, get_time_tag_delay(message.time_tag, now), std::move(command)},
-        translation.batches);
+    const auto result = merge_batch({message.address, get_time_tag_delay(message.time_tag, now),
+                                     std::move(command), message.time_tag},
+                                    is_shared, translation.batches);
     if (!result) return tl::unexpected(result.error());
   }
-  for (auto& [address, delay, command] : translation.batches) {
+  for (auto& [address, delay, command, time_tag] : translation.batches) {
     const bool cannot_wait = command.muted || std::ranges::any_of(command.operations, is_panic,
                                                                   &TransportOperation::verb);
     if (cannot_wait && delay <= kMaxSenderClockLead) delay = {};

@@ -18,6 +18,8 @@ struct OscBatch {
   /// Zero if the time tag is immediate or past.
   Duration delay{};
   ConsoleCommand command;
+  /// That of the first message.
+  OscTimeTag time_tag = kImmediateTimeTag;
 };
 
 /// A message that concerns only its sender's session.
@@ -43,9 +45,10 @@ struct OscTranslation {
 };
 
 /// Fails as a whole if any message is invalid. `now` is the wall-clock time of the packet's
-/// arrival.
+/// arrival. Past time tags share one batch unless `is_shared`: every voter must divide a shared
+/// packet equally, whatever its wall clock.
 [[nodiscard]] Result<OscTranslation> translate_osc_messages(
     const std::vector<OscMessage>& messages, const Show& show, const NameIndex& names,
-    std::chrono::system_clock::time_point now);
+    std::chrono::system_clock::time_point now, bool is_shared = false);
 
 }  // namespace cuelock

@@ -165,6 +165,21 @@ TEST(OscTranslator, SchedulesEachTimeTagUpToTheHorizon) {
   EXPECT_THAT(describe_translation({{"/mute", {}, make_time_tag(1s)}}), HasSubstr("no time tag"));
 }
 
+TEST(OscTranslator, BatchesOfASharedPacketDoNotDependOnTheWallClock) {
+  const NameIndex names(make_protocol_rig());
+  const auto count_batches = [&](std::chrono::milliseconds unix_time, bool is_shared) {
+    return translate_osc_messages({{"/go/1"}, {"/go/5", {}, make_time_tag(1s)}},
+                                  make_protocol_show(), names,
+                                  std::chrono::system_clock::time_point(unix_time), is_shared)
+        .value()
+        .batches.size();
+  };
+  EXPECT_EQ(count_batches(999ms, true), 2);
+  EXPECT_EQ(count_batches(1001ms, true), 2);
+  EXPECT_EQ(count_batches(999ms, false), 2);
+  EXPECT_EQ(count_batches(1001ms, false), 1);
+}
+
 TEST(OscTranslator, PanicAndMuteIgnoreASlightlyFutureTimeTag) {
   const auto quarter_second = make_time_tag(0s) + (1U << 30U);
   for (const auto& [address, expected] :
