@@ -1,7 +1,5 @@
 # Desks that send to one address
 
-Broadcast and multicast input is not built in yet; [desk-broadcast.patch](experiments/desk-broadcast.patch) has it, with its open bugs.
-
 ## Problem
 
 A desk sends to one address and does not retry, so its GOs were lost while that voter was down. A voter bound only its own
