@@ -21,6 +21,8 @@ ACTION = {"type": "play", "surfaces": ["left"], "layer": 0, "asset": "intro", "l
 REQUESTS: list[dict[str, object]] = [
     {"actions": [ACTION, {"type": "level", "surfaces": "all", "layer": 1, "level": 0.5}]},
     {"operations": [{"verb": "go", "cue_number": 5}, {"verb": "actions", "actions": [ACTION]}]},
+    {"actions": [{"type": "play", "canvas": [["left"]], "layer": 0, "asset": "intro"}]},
+    {"actions": [ACTION | {"region": [0, 0.5, 1, 1], "duration_frames": 9}]},
     {"target_request_id": "a", "console": "foh", "delay_frames": 9},
     {"surface": "left", "in_service": False},
 ]
@@ -35,6 +37,9 @@ CUE_SHEETS = [
 ]
 SHOW_FILE = b"""version = 1
 surface_groups = [{name = "wall", surfaces = "surface-0..surface-1"}]
+canvases = [{name = "pair", surfaces = "wall", columns = 2},
+  {name = "one", width = 4, height = 2, regions = [
+  {surfaces = "surface-0", x = 1, y = 0, width = 2, height = 2}]}]
 console_groups = [{name = "desks", consoles = ["a", "b"]}]
 [[lists]]
 name = "main"
@@ -47,6 +52,7 @@ timecode = "01:00:00;00"
 continuation = "auto-follow"
 post_wait = "1:30"
 actions = [{type = "play", surfaces = "wall", asset = "asset-0", position = "3f"},
+  {type = "play", canvas = "pair", asset = "asset-0", layer = 2, duration = 1},
   {type = "fade", surfaces = ["all"], layer = 1, opacity = 0.5, duration_frames = 9}]
 """
 SEEDS = {

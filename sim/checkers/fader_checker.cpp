@@ -14,7 +14,7 @@ struct LoggedLevel {
 };
 
 /// Indexed by SurfaceId and layer.
-using LoggedLevels = std::vector<std::array<LoggedLevel, kLayerCount>>;
+using LoggedLevels = std::vector<std::array<LoggedLevel, kFaderCount>>;
 
 /// By request id, the time of the last attempt.
 using SendTimes = std::map<std::string_view, GlobalTime>;
@@ -52,7 +52,7 @@ LoggedLevels replay_levels(const verify::LogInterpreter& interpreter, std::size_
       Action reset{.type = ActionType::kLevel,
                    .surfaces = SurfaceSet::make_prefix(surface_count),
                    .opacity = kFullOpacity};
-      for (; reset.layer < kLayerCount; ++reset.layer) set_levels({{reset}}, arrival);
+      for (; reset.layer < kFaderCount; ++reset.layer) set_levels({{reset}}, arrival);
     }
   }
   return levels;

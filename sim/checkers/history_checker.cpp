@@ -22,7 +22,8 @@ VerifierInput collect_evidence(const Cluster& cluster) {
       .logs = collect_logs(cluster),
       .get_media_digest =
           [](MediaPosition position) { return hash_bytes(get_media_bytes(position)); },
-      .history = {.complete = true}};
+      .history = {.complete = true},
+      .read_media_frame = get_media_bytes};
   for (const auto& attempt : cluster.get_attempts()) {
     const LocalTime sent_at(attempt.sent_at.time_since_epoch());
     const LocalTime replied_at(attempt.replied_at.time_since_epoch());

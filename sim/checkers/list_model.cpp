@@ -61,9 +61,9 @@ void execute_actions(const std::vector<Action>& actions, ShowFrame frame, const 
 }
 
 auto get_appearance(const verify::ReferenceLayer& layer, ShowFrame frame) {
-  if (layer.empty()) return std::tuple<AssetId, std::int64_t, std::int64_t>({}, -1, 0);
+  if (layer.empty()) return std::tuple<AssetId, std::int64_t, std::int64_t, Region>({}, -1, 0, {});
   return std::tuple(layer.get_asset(), layer.get_media_position(frame),
-                    layer.get_shown_opacity(frame));
+                    layer.get_shown_opacity(frame), layer.get_region());
 }
 
 /// The trigger that starts a cycle. Requires a list with a trigger.

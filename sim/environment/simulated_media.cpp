@@ -84,7 +84,7 @@ Duration SimulatedMedia::draw_load_duration() {
 }
 
 void SimulatedMedia::render_frame(std::span<const std::string_view> layers) {
-  CUELOCK_INVARIANT(layers.size() <= kLayerCount);
+  CUELOCK_INVARIANT(layers.size() <= 2 * kLayerCount);
 }
 
 void SimulatedMedia::clear_cache() {

@@ -9,6 +9,15 @@ std::int64_t draw_wait(Random& random) {
   return random.draw_chance(60) ? 0 : random.draw_integer(1, random.draw_chance(50) ? 5 : 90);
 }
 
+/// Gives some actions a crossfade or a region. They follow from the values that were drawn, so that
+/// a seed keeps its faults and its timing.
+void add_mix(Action& action) {
+  const auto hash = static_cast<std::int64_t>(hash_actions({action}, 0) >> 1U);
+  if (hash % 4 == 0) action.duration_frames = 1 + (hash / 4 % 90);
+  if (action.type == ActionType::kPlay && hash % 5 == 0)
+    action.region = make_region(hash / 5 % 2, hash / 10 % 2, 1, 1, 2, 2);
+}
+
 CueList draw_list(Random& random, const Rig& rig, const MediaSwitch& media, std::string name,
                   std::int64_t cue_count) {
   CueList list{std::move(name)};
@@ -74,6 +83,7 @@ Action draw_action(Random& random, const Rig& rig, const MediaSwitch& media) {
     action.opacity = random.draw_chance(30) ? 0 : random.draw_integer(0, kFullOpacity);
     action.duration_frames = random.draw_chance(20) ? 0 : random.draw_integer(1, 120);
   }
+  if (action.replaces_clip()) add_mix(action);
   return action;
 }
 

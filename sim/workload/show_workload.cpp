@@ -117,6 +117,8 @@ void Workload::undo_operation(TransportVerb verb) {
 TransportOperation Workload::draw_operation() {
   TransportOperation operation{random_.draw_element(verbs_)};
   if (operation.verb == TransportVerb::kActions) operation.actions = draw_cue().actions;
+  // The duration is the same for copies and differs among seeds, without a draw.
+  if (is_panic(operation.verb)) operation.duration_frames = std::ssize(verbs_) % 2 * 45;
   if (!uses_list(operation.verb)) return operation;
   using enum TransportVerb;
   if (!show_.lists.empty() && random_.draw_chance(40)) {
@@ -165,7 +167,7 @@ void Workload::reuse_request_ids() {
 
 void Workload::move_fader() {
   const SurfaceId surface(random_.draw_index(rig_.surfaces.size()));
-  const auto layer = random_.draw_index(3);
+  const auto layer = random_.draw_element(std::array<std::size_t, 3>{0, 1, kMasterLayer});
   const auto last_index = random_.draw_integer(0, 30);
   auto& [fader_voter, idle_time] = fader_voters_[{surface, layer}];
   if (cluster_.get_time() >= idle_time) fader_voter = random_.draw_element(cluster_.get_voters());

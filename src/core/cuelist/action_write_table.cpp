@@ -36,7 +36,7 @@ void visit_properties(const std::vector<Action>& actions, const auto& visit) {
   for (const auto& action : actions) {
     const auto range = get_property_range(action.type);
     action.surfaces.visit_members([&](SurfaceId surface) {
-      const auto offset = ((surface.value * kLayerCount) + action.layer) * kPropertyCount;
+      const auto offset = ((surface.value * kFaderCount) + action.layer) * kPropertyCount;
       for (std::size_t property = range.first; property <= range.second; ++property)
         visit(offset + property);
     });

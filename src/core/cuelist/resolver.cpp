@@ -100,12 +100,14 @@ tl::expected<Resolution, RefusalReason> resolve_command(const TransportCommand& 
                                                         const ShowInputs& inputs) {
   Resolution resolution;
   std::size_t cost = 0;
-  for (const auto& [verb, list, cue_number, actions, performance_name] : command.operations) {
+  for (const auto& [verb, list, cue_number, actions, performance_name, duration_frames] :
+       command.operations) {
     if (cost > kMaxCombinedCost) return tl::unexpected(RefusalReason::kScheduleFull);
     auto& resolved = resolution.operations.emplace_back(
         ResolvedOperation{.verb = verb,
                           .performance_name = performance_name,
-                          .resets_controls = verb == kStartPerformance});
+                          .resets_controls = verb == kStartPerformance,
+                          .duration_frames = duration_frames});
     if (uses_list(verb)) {
       resolved.list = list;
       resolved.cue_number = cue_number;

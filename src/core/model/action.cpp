@@ -19,7 +19,10 @@ Result<> validate_action(const Action& action, const Rig& rig) {
     }
     max_position = rig.assets[action.asset.value].frame_count - 1;
   }
-  return validate_ranges({{"layer", static_cast<std::int64_t>(action.layer), kLayerCount - 1},
+  if (!action.region.is_whole() && !action.region.is_valid())
+    return make_error("region must have an area, and lie within the clip");
+  const std::int64_t max_layer = action.type == ActionType::kLevel ? kMasterLayer : kLayerCount - 1;
+  return validate_ranges({{"layer", static_cast<std::int64_t>(action.layer), max_layer},
                           {"position_frames", action.position_frames, max_position},
                           {"opacity", action.opacity, kFullOpacity},
                           {"duration_frames", action.duration_frames, kMaxFrameCount}});
@@ -45,6 +48,8 @@ std::uint64_t hash_actions(const std::vector<Action>& actions, std::uint64_t has
     hash = hash_integers(hash, action.type, hash_bytes(action.surfaces.get_bitmap()), action.layer,
                          action.asset.value, action.loop, action.position_frames, action.opacity,
                          action.duration_frames);
+    if (const auto& region = action.region; !region.is_whole())
+      hash = hash_integers(hash, region.left, region.top, region.right, region.bottom);
   }
   return hash;
 }

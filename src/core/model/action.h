@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/result.h"
+#include "model/region.h"
 #include "model/rig.h"
 
 namespace cuelock {
@@ -20,13 +21,15 @@ enum class ActionType : std::uint8_t { kPlay, kStop, kPause, kResume, kSeek, kFa
 struct Action {
   ActionType type = ActionType::kPlay;
   SurfaceSet surfaces;
-  std::size_t layer = 0;
+  std::size_t layer = 0;             ///< level: also kMasterLayer
   AssetId asset;                     ///< play
   bool loop = false;                 ///< play
   std::int64_t position_frames = 0;  ///< play, seek
   std::int64_t opacity = 0;          ///< fade, level: 0 to kFullOpacity
-  std::int64_t duration_frames = 0;  ///< fade
+  std::int64_t duration_frames = 0;  ///< fade; play and stop: a crossfade
+  Region region;                     ///< play
 
+  [[nodiscard]] bool replaces_clip() const { return type <= ActionType::kStop; }
   bool operator==(const Action&) const = default;
 };
 

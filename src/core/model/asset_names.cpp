@@ -37,7 +37,7 @@ AssetNameHashes hash_played_names(const Show& show, const std::vector<Asset>& as
   AssetNameHashes hashes;
   for (const CueList& list : show.lists) {
     for (const ShowCue& cue : list.cues) {
-      for (const Action& action : cue.actions) {
+      for (const Action& action : cue.get_authored_actions()) {
         const std::size_t index = action.asset.value;
         if (action.type != ActionType::kPlay || index < initial_count) continue;
         hashes.resize(std::max(hashes.size(), index + 1));

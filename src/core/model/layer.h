@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/types.h"
+#include "model/region.h"
 
 namespace cuelock {
 
@@ -26,6 +27,7 @@ struct Layer {
   /// and the fade.
   bool is_position_chased = false;
   bool is_fade_chased = false;
+  Region region;
 
   [[nodiscard]] bool empty() const { return frame_count == 0; }
   bool operator==(const Layer&) const = default;

@@ -89,6 +89,20 @@ struct PlaybackState {
   std::vector<Sequence> sequences;
   /// The last executed panic. No entry before it executes any more.
   LogIndex panic_index;
+  /// For each of `layers`, the clip that is fading out of it. Empty until the first crossfade.
+  std::vector<Layer> outgoing_layers;
+  /// For each of `surfaces`, kFullOpacity minus its master level. Empty while all are at full.
+  std::vector<std::int32_t> master_attenuations;
+
+  /// `offset` counts from the first of `surfaces`.
+  [[nodiscard]] std::int64_t get_master_level(std::size_t offset = 0) const {
+    return kFullOpacity - (master_attenuations.empty() ? 0 : master_attenuations[offset]);
+  }
+  /// With one surface: its layers, followed by their outgoing clips.
+  [[nodiscard]] std::size_t count_clips() const { return layers.size() + outgoing_layers.size(); }
+  [[nodiscard]] const Layer& get_clip(std::size_t index) const {
+    return index < layers.size() ? layers[index] : outgoing_layers[index - layers.size()];
+  }
 };
 
 /// Replaces the log up to `position` on a player or the sink. No later entry can contradict it.

@@ -32,6 +32,9 @@ Result<> validate_operation(const TransportOperation& operation, const Rig& rig)
   return validate_lengths({{"list", operation.list},
                            {"cue number", operation.cue_number, 0, kMaxCueNumberBytes},
                            {"performance name", operation.performance_name}})
+      .and_then([&] {
+        return validate_ranges({{"duration_frames", operation.duration_frames, kMaxPanicFrames}});
+      })
       .and_then([&] { return validate_actions(operation.actions, rig); });
 }
 
@@ -154,10 +157,11 @@ std::uint64_t compute_expanded_fingerprint(const Request& request) {
       Overloaded{
           [&](const Cue& cue) { hash = hash_actions(cue.actions, hash); },
           [&](const TransportCommand& command) {
-            for (const auto& [verb, list, cue_number, actions, performance_name] :
+            for (const auto& [verb, list, cue_number, actions, performance_name, duration_frames] :
                  command.operations) {
               hash = hash_integers(hash_actions(actions, hash), verb, hash_bytes(list),
                                    hash_bytes(cue_number), hash_bytes(performance_name));
+              if (duration_frames != 0) hash = hash_integers(hash, duration_frames);
             }
           },
           [&](const ShowPart& part) { hash = hash_integers(hash, part.load_id, part.part_index); },

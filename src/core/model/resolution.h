@@ -117,6 +117,8 @@ struct ResolvedOperation {
   bool resets_controls = false;
   /// Set since log format 4 if `steps` are a chain that timecode never starts. No anchor ends it.
   bool is_manual = false;
+  /// TransportOperation::duration_frames.
+  std::int64_t duration_frames = 0;
   bool operator==(const ResolvedOperation&) const = default;
 };
 

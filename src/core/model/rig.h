@@ -12,6 +12,10 @@
 namespace cuelock {
 
 inline constexpr std::size_t kLayerCount = 16;
+/// The layer of a `level` action that sets the master of a surface.
+inline constexpr std::size_t kMasterLayer = kLayerCount;
+/// Per surface: the layers and the master.
+inline constexpr std::size_t kFaderCount = kLayerCount + 1;
 inline constexpr std::size_t kSlotCount = 2;
 inline constexpr std::size_t kMaxVoterCount = 5;
 inline constexpr std::size_t kMaxSinkCount = 64;

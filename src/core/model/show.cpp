@@ -112,10 +112,11 @@ Result<> validate_show_cue(const ShowCue& cue, const Rig& rig) {
           {{"number", cue.number, 1, kMaxCueNumberBytes}, {"label", cue.label, 0, kMaxLabelBytes}});
       !result)
     return result;
-  if (auto result = validate_actions(cue.actions, rig); !result) return result;
+  const auto& actions = cue.get_authored_actions();
+  if (auto result = validate_actions(actions, rig); !result) return result;
   bool has_loop = false;
   bool has_ending_clip = false;
-  for (const auto& action : cue.actions) {
+  for (const auto& action : actions) {
     if (action.type == ActionType::kLevel)
       return make_error("actions has a level, which only a fader may set; use a fade");
     if (action.type == ActionType::kPlay) (action.loop ? has_loop : has_ending_clip) = true;
@@ -123,7 +124,7 @@ Result<> validate_show_cue(const ShowCue& cue, const Rig& rig) {
   if (cue.continuation == Continuation::kAutoFollow && has_loop && !has_ending_clip)
     return make_error(
         "auto-follow would never start the next cue, because every clip of this one loops");
-  if (!cue.surface_names.empty() && cue.surface_names.size() != cue.actions.size())
+  if (!cue.surface_names.empty() && cue.surface_names.size() != actions.size())
     return make_error("surface_names must have one element per action");
   std::int64_t name_byte_count = 0;
   for (const auto& names : cue.surface_names) name_byte_count += std::ssize(names);

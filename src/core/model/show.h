@@ -46,8 +46,17 @@ struct ShowCue {
   std::optional<std::int64_t> timecode_frame;
   /// For export: one SurfaceNames per action. Empty if the names are unknown, as before cue log 5.
   std::vector<SurfaceNames> surface_names;
+  /// A disabled cue keeps its waits and its continuation. Its `actions` are empty.
+  bool is_disabled = false;
+  /// For export: the actions of a disabled cue, to which `surface_names` then belong.
+  std::vector<Action> disabled_actions;
 
-  [[nodiscard]] std::size_t get_cost() const { return std::max<std::size_t>(actions.size(), 1); }
+  [[nodiscard]] const std::vector<Action>& get_authored_actions() const {
+    return is_disabled ? disabled_actions : actions;
+  }
+  [[nodiscard]] std::size_t get_cost() const {
+    return std::max<std::size_t>(get_authored_actions().size(), 1);
+  }
   bool operator==(const ShowCue&) const = default;
 };
 

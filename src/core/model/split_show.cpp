@@ -24,6 +24,7 @@ std::uint64_t hash_show(const Show& show) {
       hash = hash_integers(hash_actions(cue.actions, hash), hash_bytes(cue.number),
                            hash_bytes(cue.label), cue.pre_wait_frames, cue.continuation,
                            cue.post_wait_frames, cue.timecode_frame.value_or(-1));
+      if (cue.is_disabled) hash = hash_actions(cue.disabled_actions, hash + 1);
     }
   }
   return hash;
@@ -43,7 +44,7 @@ std::vector<Show> make_fragments(const Show& show) {
       }
       fragments.back().lists.back().cues.push_back(cue);
       byte_count += kCueOverheadBytes + cue.number.size() + cue.label.size();
-      for (const auto& action : cue.actions)
+      for (const auto& action : cue.get_authored_actions())
         byte_count += kActionOverheadBytes + action.surfaces.get_bitmap().size();
       for (const auto& names : cue.surface_names) byte_count += 2 + names.size();
     }

@@ -10,6 +10,8 @@
 namespace cuelock {
 
 inline constexpr std::size_t kMaxTransportOperationCount = 256;
+/// One minute at 60 fps.
+inline constexpr std::int64_t kMaxPanicFrames = 3600;
 
 /// The values are stored in the log.
 enum class TransportVerb : std::uint8_t {
@@ -40,8 +42,9 @@ struct TransportOperation {
   std::string list;
   /// Empty, or the result of normalize_cue_number.
   std::string cue_number;
-  std::vector<Action> actions;   ///< kActions
-  std::string performance_name;  ///< kStartPerformance; may be empty.
+  std::vector<Action> actions;       ///< kActions
+  std::string performance_name;      ///< kStartPerformance; may be empty.
+  std::int64_t duration_frames = 0;  ///< kPanic: the length of the fade to black.
   bool operator==(const TransportOperation&) const = default;
 };
 

@@ -4,7 +4,7 @@ namespace cuelock {
 namespace {
 
 std::size_t get_fader_index(SurfaceId surface, std::size_t layer) {
-  return (surface.value * kLayerCount) + layer;
+  return (surface.value * kFaderCount) + layer;
 }
 
 }  // namespace
@@ -36,7 +36,7 @@ std::vector<Action> LevelTable::list_reduced_levels() const {
   std::map<std::pair<std::size_t, std::int64_t>, SurfaceSet> groups;
   for (std::size_t index = 0; index < faders_.size(); ++index) {
     if (faders_[index].level < kFullOpacity)
-      groups[{index % kLayerCount, faders_[index].level}].insert(SurfaceId(index / kLayerCount));
+      groups[{index % kFaderCount, faders_[index].level}].insert(SurfaceId(index / kFaderCount));
   }
   std::vector<Action> actions;
   actions.reserve(groups.size());
@@ -61,7 +61,7 @@ std::vector<Action> list_level_actions(const StampedRequest& stamped) {
   for (const auto& operation : stamped.resolution->operations) {
     // The cues of a list have no levels.
     if (operation.verb == TransportVerb::kActions) add_levels(operation.steps.at(0).actions);
-    for (std::size_t layer = 0; operation.resets_controls && layer < kLayerCount; ++layer) {
+    for (std::size_t layer = 0; operation.resets_controls && layer < kFaderCount; ++layer) {
       levels.push_back({.type = ActionType::kLevel,
                         .surfaces = stamped.resolution->surfaces,
                         .layer = layer,

@@ -11,7 +11,7 @@ namespace cuelock {
 /// order fader moves, so a voter can repeat a move for any duration without undoing a later one.
 class LevelTable {
  public:
-  explicit LevelTable(std::size_t surface_count) : faders_(surface_count * kLayerCount) {}
+  explicit LevelTable(std::size_t surface_count) : faders_(surface_count * kFaderCount) {}
 
   void set_level(const Action& action, ShowTime time);
   /// The surfaces of `move` whose level was set at or after `time`.

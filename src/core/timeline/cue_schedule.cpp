@@ -20,16 +20,23 @@ std::vector<MediaNeed> preview_cues(PlaybackState state, std::span<const Schedul
     bool shows_media = false;
   };
   std::vector<MediaNeed> needs;
-  std::array<Change, kLayerCount> changes;
+  std::array<Change, 2 * kLayerCount> changes;
+  bool has_outgoing_layers = false;
   const auto record_changes = [&](CueKey key, LayerMask changed_layers) {
-    for (auto bits = changed_layers.to_ulong(); bits != 0; bits &= bits - 1) {
-      const auto& layer = state.layers[std::countr_zero(bits)];
-      auto& [need, shows_media] = changes.at(std::countr_zero(bits));
+    auto bits = changed_layers.to_ulong();
+    if (has_outgoing_layers |= !state.outgoing_layers.empty(); has_outgoing_layers) {
+      state.outgoing_layers.resize(kLayerCount);
+      bits |= bits << kLayerCount;
+    }
+    for (; bits != 0; bits &= bits - 1) {
+      const std::size_t index = std::countr_zero(bits);
+      const auto& layer = state.get_clip(index);
+      auto& [need, shows_media] = changes.at(index);
       if (need.frame != key.frame) {
         if (shows_media) needs.push_back(need);
         need = {key.frame, key.index, key.index};
       }
-      shows_media = !layer.empty();
+      shows_media = needs_media(state, index, key.frame);
       need.last_index = std::max(need.last_index, key.index);
       need.layer = layer;
       if (shows_media) need.position = get_position(layer, key.frame, state.media->version);
@@ -145,10 +152,15 @@ Snapshot CueSchedule::make_snapshot(LogPosition position, SurfaceRange surfaces)
                      state_.sequences,
                      state_.panic_index}};
   if (surfaces.count > 0) {
-    const auto layers =
-        std::span(state_.layers)
-            .subspan((surfaces.first - state_.surfaces.first) * kLayerCount, kLayerCount);
-    snapshot.state.layers.assign(layers.begin(), layers.end());
+    const auto copy_part = [&](const auto& values, auto& part) {
+      const auto count = values.size() / state_.surfaces.count;
+      const auto range = std::span(values).subspan((surfaces.first - state_.surfaces.first) * count,
+                                                   surfaces.count * count);
+      part.assign(range.begin(), range.end());
+    };
+    copy_part(state_.layers, snapshot.state.layers);
+    copy_part(state_.outgoing_layers, snapshot.state.outgoing_layers);
+    copy_part(state_.master_attenuations, snapshot.state.master_attenuations);
   }
   for (const auto& [frame, cues] : scheduled_) {
     for (const auto& cue : cues) {

@@ -21,6 +21,12 @@ void start_fade(Layer& layer, ShowFrame frame, std::int64_t opacity, std::int64_
   layer.fade_suspended = false;
 }
 
+std::int64_t get_remaining_fade_frames(const Layer& layer, ShowFrame frame) {
+  const auto elapsed_frames = layer.fade_suspended ? 0 : frame - layer.fade_start_frame;
+  return std::clamp<std::int64_t>(layer.fade_duration_frames - elapsed_frames, 0,
+                                  layer.fade_duration_frames);
+}
+
 }  // namespace
 
 void apply_action(Layer& layer, const Action& action, ShowFrame frame, const MediaSwitch& media,
@@ -30,14 +36,18 @@ void apply_action(Layer& layer, const Action& action, ShowFrame frame, const Med
   switch (action.type) {
     case ActionType::kPlay:
       if (const auto frame_count = media.get_frame_count(action.asset); frame_count > 0) {
-        replace_content(layer, {.asset = action.asset,
-                                .frame_count = frame_count,
-                                .loop = action.loop,
-                                .anchor_frame = frame,
-                                .anchor_position = action.position_frames,
-                                .end_opacity = kFullOpacity,
-                                .is_position_chased = is_chased,
-                                .is_fade_chased = is_chased});
+        replace_content(layer,
+                        {.asset = action.asset,
+                         .frame_count = frame_count,
+                         .loop = action.loop,
+                         .anchor_frame = frame,
+                         .anchor_position = action.position_frames,
+                         .fade_start_frame = action.duration_frames > 0 ? frame : ShowFrame(),
+                         .fade_duration_frames = static_cast<std::int32_t>(action.duration_frames),
+                         .end_opacity = kFullOpacity,
+                         .is_position_chased = is_chased,
+                         .is_fade_chased = is_chased,
+                         .region = action.region});
       }
       break;
     case ActionType::kStop:
@@ -62,6 +72,16 @@ void apply_action(Layer& layer, const Action& action, ShowFrame frame, const Med
       layer.attenuation = static_cast<std::int32_t>(kFullOpacity - action.opacity);
       break;
   }
+}
+
+void fade_out_clip(const Layer& layer, Layer& outgoing, ShowFrame frame,
+                   std::int64_t duration_frames) {
+  if (get_fade_opacity(layer, frame) >= get_fade_opacity(outgoing, frame)) {
+    outgoing = layer;
+  } else {
+    duration_frames = std::min(duration_frames, get_remaining_fade_frames(outgoing, frame));
+  }
+  start_fade(outgoing, frame, 0, duration_frames);
 }
 
 void switch_media(Layer& layer, ShowFrame frame, const MediaSwitch& media) {
@@ -108,9 +128,7 @@ void suspend_layer(Layer& layer, ShowFrame frame) {
   move_anchor(layer, frame);
   layer.suspended = true;
   if (layer.fade_suspended) return;
-  const auto remaining_frames = layer.fade_duration_frames - (frame - layer.fade_start_frame);
-  start_fade(layer, frame, layer.end_opacity,
-             std::clamp<std::int64_t>(remaining_frames, 0, layer.fade_duration_frames));
+  start_fade(layer, frame, layer.end_opacity, get_remaining_fade_frames(layer, frame));
   layer.fade_suspended = true;
 }
 

@@ -20,21 +20,19 @@ class Execution {
 
   void apply_projected_actions(std::string_view payload) {
     while (!payload.empty() && !state_.layers.empty()) {
-      const auto action = take_projected_action(payload);
-      apply_action(state_.layers[action.layer], action, frame_, *state_.media);
-      changed_layers_.set(action.layer);
+      apply_to_surface(0, take_projected_action(payload), false);
     }
   }
 
   void run_action(const Action& action, bool affects_follows, bool is_chased = false) {
     if (is_missing_play(action, *state_.media)) return;
-    const auto change = [&](Layer& layer) {
-      apply_action(layer, action, frame_, *state_.media, is_chased);
-    };
-    change_layers(action.surfaces, action.layer, change);
+    visit_surfaces(action.surfaces,
+                   [&](std::size_t offset) { apply_to_surface(offset, action, is_chased); });
     if (!affects_follows) return;
     change_followed_clips(action.surfaces, action.layer, [&](Layer& clip) {
-      action.type == ActionType::kPlay ? replace_content(clip, {}) : change(clip);
+      action.type == ActionType::kPlay
+          ? replace_content(clip, {})
+          : apply_action(clip, action, frame_, *state_.media, is_chased);
     });
   }
 
@@ -47,7 +45,10 @@ class Execution {
                      const std::shared_ptr<const Resolution>& owner) {
     using enum TransportVerb;
     const auto verb = operation.resets_controls ? kResume : operation.verb;
-    if (operation.resets_controls) change_all_layers([](Layer& layer) { layer.attenuation = 0; });
+    if (operation.resets_controls) {
+      change_all_layers([](Layer& layer) { layer.attenuation = 0; });
+      state_.master_attenuations.clear();
+    }
     for (auto& sequence : state_.sequences) detach_triggered_chains(sequence, operation, frame_);
     std::erase_if(state_.sequences,
                   [&](const Sequence& sequence) { return is_ended_by(sequence, operation); });
@@ -58,8 +59,7 @@ class Execution {
       if (verb == kStopCue) stop_triggered_chain(sequence, operation, frame_);
     }
     if (verb == kResume) change_all_layers([&](Layer& layer) { resume_layer(layer, frame_); });
-    if (verb == kStop || verb == kPanic)
-      change_all_layers([](Layer& layer) { replace_content(layer, {}); });
+    if (verb == kStop || verb == kPanic) stop_all_layers(operation.duration_frames);
     if (verb == kPanic) state_.panic_index = source_.index;
 
     const auto origin = operation.anchor ? operation.anchor->origin_frame : frame_;
@@ -81,6 +81,41 @@ class Execution {
   }
 
  private:
+  /// `offset` counts from the first evaluated surface.
+  void apply_to_surface(std::size_t offset, const Action& action, bool is_chased) {
+    if (action.layer == kMasterLayer) {
+      state_.master_attenuations.resize(state_.surfaces.count);
+      state_.master_attenuations[offset] = static_cast<std::int32_t>(kFullOpacity - action.opacity);
+      return;
+    }
+    const auto index = (offset * kLayerCount) + action.layer;
+    if (action.replaces_clip() && !is_missing_play(action, *state_.media))
+      retire_clip(index, action.duration_frames);
+    apply_action(state_.layers[index], action, frame_, *state_.media, is_chased);
+    if (!state_.outgoing_layers.empty())
+      state_.outgoing_layers[index].attenuation = state_.layers[index].attenuation;
+    changed_layers_.set(action.layer);
+  }
+
+  /// Precedes the replacement of the clip at `index`. A duration of 0 is a cut.
+  void retire_clip(std::size_t index, std::int64_t duration_frames) {
+    auto& outgoing = state_.outgoing_layers;
+    if (duration_frames > 0) {
+      outgoing.resize(state_.layers.size());
+      fade_out_clip(state_.layers[index], outgoing[index], frame_, duration_frames);
+    } else if (!outgoing.empty()) {
+      outgoing[index] = {};
+    }
+  }
+
+  void stop_all_layers(std::int64_t duration_frames) {
+    for (std::size_t index = 0; index < state_.layers.size(); ++index)
+      retire_clip(index, duration_frames);
+    auto outgoing = std::exchange(state_.outgoing_layers, {});
+    change_all_layers([](Layer& layer) { replace_content(layer, {}); });
+    if (duration_frames > 0) state_.outgoing_layers = std::move(outgoing);
+  }
+
   void restore_layer(RestoredLayer restored, ShowFrame origin, bool is_chased) {
     // A preview may skip the media switch for which the leader computed this state.
     const auto asset = restored.state.asset;
@@ -90,8 +125,12 @@ class Execution {
     const auto applies_to = [&](const Layer& layer) {
       return !restored.is_conditional || (!layer.empty() && layer.asset == asset);
     };
-    change_layers(restored.surfaces, restored.layer, [&](Layer& layer) {
-      if (applies_to(layer)) restore_content(layer, restored, origin, is_chased);
+    visit_surfaces(restored.surfaces, [&](std::size_t offset) {
+      const auto index = (offset * kLayerCount) + restored.layer;
+      changed_layers_.set(restored.layer);
+      if (!applies_to(state_.layers[index])) return;
+      retire_clip(index, 0);
+      restore_content(state_.layers[index], restored, origin, is_chased);
     });
     change_followed_clips(restored.surfaces, restored.layer, [&](Layer& clip) {
       if (applies_to(clip) && (!restored.keeps_manual_position || clip.is_position_chased))
@@ -99,11 +138,10 @@ class Execution {
     });
   }
 
-  void change_layers(const SurfaceSet& surfaces, std::size_t layer, const auto& change) {
+  /// Calls `visit` with the offset of each of `surfaces` that is evaluated.
+  void visit_surfaces(const SurfaceSet& surfaces, const auto& visit) {
     surfaces.visit_members([&](SurfaceId surface) {
-      if (!state_.surfaces.contains(surface)) return;
-      change(state_.layers[((surface - state_.surfaces.first) * kLayerCount) + layer]);
-      changed_layers_.set(layer);
+      if (state_.surfaces.contains(surface)) visit(surface - state_.surfaces.first);
     });
   }
 
@@ -118,6 +156,7 @@ class Execution {
 
   void change_all_layers(const auto& change) {
     std::ranges::for_each(state_.layers, change);
+    std::ranges::for_each(state_.outgoing_layers, change);
     changed_layers_.set();
     for (auto& sequence : state_.sequences) change_followed_clip(sequence, frame_, change);
   }

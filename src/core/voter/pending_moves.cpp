@@ -4,7 +4,7 @@ namespace cuelock {
 namespace {
 
 std::size_t get_bucket_index(SurfaceId surface, const Action& action) {
-  return (surface.value * kLayerCount) + action.layer;
+  return (surface.value * kFaderCount) + action.layer;
 }
 
 }  // namespace

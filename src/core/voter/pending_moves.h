@@ -25,7 +25,7 @@ struct FaderMove {
 /// An index by fader and by group keeps the cost of one move independent of the other faders.
 class PendingMoves {
  public:
-  explicit PendingMoves(std::size_t surface_count) : by_fader_(surface_count * kLayerCount) {}
+  explicit PendingMoves(std::size_t surface_count) : by_fader_(surface_count * kFaderCount) {}
 
   /// Of `move` and each move of the same faders or group, the older one loses its surfaces.
   void resolve_conflicts(FaderMove& move);

@@ -40,6 +40,7 @@ void Schema<Action>::visit_fields(const Action& model, FieldWriter& visitor) {
   if (edges.empty()) visitor.visit_field(2, model.surfaces);
   visit_scalars(model, visitor);
   visitor.visit_field(9, edges);
+  visit_region(10, model.region, visitor);
 }
 
 void Schema<Action>::visit_fields(Action& model, FieldReader& visitor) {
@@ -47,6 +48,7 @@ void Schema<Action>::visit_fields(Action& model, FieldReader& visitor) {
   CUELOCK_FIELDS(1, type, surfaces)
   visit_scalars(model, visitor);
   visitor.visit_field(9, edges);
+  visit_region(10, model.region, visitor);
   for (std::size_t index = 0; index + 1 < edges.size(); index += 2) {
     if (std::max(edges[index], edges[index + 1]) > kMaxSurfaceCount)
       throw protozero::invalid_length_exception();

@@ -110,7 +110,7 @@ CUELOCK_SCHEMA(StepTable, steps)
 CUELOCK_SCHEMA(Sequence, source, list, cue_number, is_timecode, origin, table, next_index,
                last_offset, suspended_at, followed, is_manual)
 CUELOCK_SCHEMA(PlaybackState, surfaces, layers, media, last_executed, history, sequences,
-               panic_index)
+               panic_index, outgoing_layers, master_attenuations)
 CUELOCK_SCHEMA(Snapshot, position, state, scheduled_cues)
 CUELOCK_SCHEMA(MediaStatus, version, phase, verified_bytes, total_bytes, repaired_chunk_count,
                damaged_chunk_count, remaining_time, staged_versions)

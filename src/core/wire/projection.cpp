@@ -16,6 +16,9 @@ enum ItemType : std::uint8_t { kTerm, kFrame, kCue, kUntimedEntry, kTimedEntry, 
 /// Bounds the time for which a node projects before it reads its sockets again.
 constexpr std::int64_t kMaxEntryCount = 2048;
 
+/// Precedes the fields that few actions have. No action starts with this byte.
+constexpr char kExtensionByte = '\xff';
+
 void append_varint(std::string& output, std::uint64_t value) {
   protozero::add_varint_to_buffer(&output, value);
 }
@@ -40,9 +43,18 @@ void append_entry(std::string& output, ItemType type, std::string_view payload) 
 void append_action(std::string& output, const Action& action) {
   using enum ActionType;
   const auto type = action.type;
-  output +=
-      static_cast<char>((((static_cast<std::size_t>(type) * kLayerCount) + action.layer) * 2) +
-                        (action.loop ? 1 : 0));
+  const auto& region = action.region;
+  if (action.layer == kMasterLayer || !region.is_whole() ||
+      (action.replaces_clip() && action.duration_frames > 0)) {
+    output += kExtensionByte;
+    append_varint(output, action.layer);
+    append_varint(output, action.duration_frames);
+    for (const auto edge : {region.left, region.top, region.right, region.bottom})
+      append_varint(output, edge);
+  }
+  const auto layer = action.layer % kLayerCount;
+  output += static_cast<char>((((static_cast<std::size_t>(type) * kLayerCount) + layer) * 2) +
+                              (action.loop ? 1 : 0));
   if (type == kPlay) append_varint(output, action.asset.value);
   if (type == kPlay || type == kSeek) append_varint(output, action.position_frames);
   if (type == kFade || type == kLevel) append_varint(output, action.opacity);
@@ -53,10 +65,21 @@ void append_action(std::string& output, const Action& action) {
 
 Action take_projected_action(std::string_view& payload) {
   using enum ActionType;
+  Action action;
+  auto& region = action.region;
+  if (payload.front() == kExtensionByte) {
+    payload.remove_prefix(1);
+    action.layer = take_varint(payload);
+    action.duration_frames = take_varint(payload);
+    for (auto* edge : {&region.left, &region.top, &region.right, &region.bottom})
+      *edge = static_cast<std::int32_t>(take_varint(payload));
+  }
   const std::size_t header = static_cast<std::uint8_t>(payload.front());
   payload.remove_prefix(1);
   const auto type = static_cast<ActionType>(header / 2 / kLayerCount);
-  Action action{.type = type, .layer = header / 2 % kLayerCount, .loop = header % 2 == 1};
+  action.type = type;
+  action.layer = std::max(action.layer, header / 2 % kLayerCount);
+  action.loop = header % 2 == 1;
   if (type == kPlay) action.asset = AssetId(take_varint(payload));
   if (type == kPlay || type == kSeek) action.position_frames = take_varint(payload);
   if (type == kFade || type == kLevel) action.opacity = take_varint(payload);

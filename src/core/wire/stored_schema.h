@@ -8,6 +8,14 @@
 
 namespace cuelock::wire {
 
+CUELOCK_SCHEMA(Region, left, top, right, bottom)
+
+/// A whole clip takes no bytes.
+template <typename Visitor>
+void visit_region(std::uint32_t number, auto& region, Visitor& visitor) {
+  if (std::same_as<Visitor, FieldReader> || !region.is_whole()) visitor.visit_field(number, region);
+}
+
 /// Field 2 is `surfaces` as a bitmap. In a large rig, field 9 replaces it where it is shorter: the
 /// first surface of each run and the one after its last.
 template <>
@@ -20,10 +28,11 @@ CUELOCK_SCHEMA(Cue, actions, move_times, move_groups, show_index)
 CUELOCK_SCHEMA(Cancel, target_request_id)
 CUELOCK_SCHEMA(ServiceChange, surface, in_service)
 CUELOCK_SCHEMA(MediaSwitch, version, frame_counts, surfaces, asset_name_hashes)
-CUELOCK_SCHEMA(TransportOperation, verb, list, cue_number, actions, performance_name)
+CUELOCK_SCHEMA(TransportOperation, verb, list, cue_number, actions, performance_name,
+               duration_frames)
 CUELOCK_SCHEMA(TransportCommand, operations)
 CUELOCK_SCHEMA(ShowCue, number, label, actions, pre_wait_frames, continuation, post_wait_frames,
-               timecode_frame, surface_names)
+               timecode_frame, surface_names, is_disabled, disabled_actions)
 CUELOCK_SCHEMA(CueList, name, cues, timecode_source, timecode_rate)
 CUELOCK_SCHEMA(SurfaceGroup, name, surfaces, surface_names)
 CUELOCK_SCHEMA(ConsoleGroup, name, consoles)
@@ -44,9 +53,12 @@ CUELOCK_CUSTOM_SCHEMA(Request) {
                  expected_show_index, expected_playhead_index)
 }
 
-CUELOCK_SCHEMA(Layer, asset, frame_count, loop, paused, suspended, fade_suspended, anchor_frame,
-               anchor_position, fade_start_frame, fade_duration_frames, start_opacity, end_opacity,
-               attenuation, is_position_chased, is_fade_chased)
+CUELOCK_CUSTOM_SCHEMA(Layer) {
+  CUELOCK_FIELDS(1, asset, frame_count, loop, paused, suspended, fade_suspended, anchor_frame,
+                 anchor_position, fade_start_frame, fade_duration_frames, start_opacity,
+                 end_opacity, attenuation, is_position_chased, is_fade_chased)
+  visit_region(16, model.region, visitor);
+}
 CUELOCK_SCHEMA(LayerAddress, surface, layer)
 CUELOCK_SCHEMA(ChainTrigger, cue_number, offset_frames)
 CUELOCK_SCHEMA(Step, cue_number, offset_frames, actions, followed_layer, trigger)
@@ -57,7 +69,7 @@ CUELOCK_SCHEMA(Timecode, rate, frame_number)
 CUELOCK_SCHEMA(Anchor, type, position, origin_frame, first_offset, end_offset, show_index,
                has_whole_chains, media_version, resume_offset, keeps_chains, era)
 CUELOCK_SCHEMA(ResolvedOperation, verb, list, cue_number, playhead, anchor, layers, steps,
-               performance_name, resets_controls, is_manual)
+               performance_name, resets_controls, is_manual, duration_frames)
 CUELOCK_SCHEMA(Resolution, operations, surfaces, duration_frames)
 
 CUELOCK_CUSTOM_SCHEMA(TermStart) {}

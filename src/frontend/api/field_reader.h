@@ -58,23 +58,19 @@ class FieldReader {
   /// The index of a string in `choices`.
   std::size_t read_choice(std::string_view key, std::span<const std::string_view> choices);
 
-  /// Reads an array of objects with `read_element`, which takes a FieldReader.
-  template <typename Element>
-  std::vector<Element> read_objects(std::string_view key, const auto& read_element) {
-    constexpr std::size_t kMaxReservedCount = 1024;
-    std::vector<Element> elements;
+  /// Calls `visit_element` with a FieldReader for each object of an array.
+  void visit_objects(std::string_view key, const auto& visit_element) {
     const auto array = read_required<simdjson::dom::array>(key);
-    if (!array) return elements;
-    elements.reserve(std::min(array->size(), kMaxReservedCount));
-    for (const JsonElement json : *array) {
+    if (!array) return;
+    for (std::size_t index = 0; const JsonElement json : *array) {
       FieldReader reader(json);
-      elements.push_back(read_element(reader));
+      visit_element(reader);
       if (const auto result = reader.finish_reading(); !result) {
-        reject_element(key, elements.size() - 1, json, result.error());
+        reject_element(key, index, json, result.error());
         break;
       }
+      ++index;
     }
-    return elements;
   }
 
   /// Records the error "<name> is <json>; it must be <expectation>".

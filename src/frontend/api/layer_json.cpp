@@ -38,7 +38,9 @@ boost::json::object encode_layers(const PlaybackState& state, ShowFrame frame, c
       const Layer& layer = state.layers.at((surfaces.size() * kLayerCount) + index);
       if (!layer.empty()) layers.emplace_back(encode_layer_state(layer, index, frame, rig));
     }
-    surfaces.push_back({{"name", surface.name}, {"layers", std::move(layers)}});
+    surfaces.push_back({{"name", surface.name},
+                        {"master", encode_fraction(state.get_master_level(surfaces.size()))},
+                        {"layers", std::move(layers)}});
   }
   return {{"show_frame", frame.value}, {"surfaces", std::move(surfaces)}};
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "showfile/action_fields.h"
+#include "showfile/canvas.h"
 
 namespace cuelock {
 namespace {
@@ -77,12 +78,54 @@ std::int64_t read_opacity(FieldReader& reader, std::string_view key) {
   return 0;
 }
 
-Action read_action(FieldReader& reader, ActionType type, SurfaceResolver& resolver) {
-  Action action{.type = type,
-                .surfaces = read_surfaces(reader, resolver),
-                .layer = static_cast<std::size_t>(reader.read_integer("layer"))};
+std::size_t read_layer(FieldReader& reader, ActionType type) {
+  if (type == ActionType::kLevel) {
+    const auto json = reader.read_optional<JsonElement>("layer");
+    if (json && json->is_string() && std::string_view(*json) == kMasterName) return kMasterLayer;
+  }
+  const auto layer = static_cast<std::size_t>(reader.read_integer("layer"));
+  if (layer == kMasterLayer && type == ActionType::kLevel)
+    reader.reject_field("layer",
+                        fmt::format("from 0 to {}, or {:?}", kLayerCount - 1, kMasterName));
+  return layer;
+}
+
+Region read_region(FieldReader& reader) {
+  const auto array = reader.read_optional<simdjson::dom::array>("region");
+  if (!array) return {};
+  std::vector<double> edges;
+  for (const JsonElement edge : *array) edges.push_back(edge.is_number() ? double(edge) : -1);
+  const auto region = decode_region(edges);
+  if (!region) reader.reject_field("region", kRegionExpectation);
+  return region.value_or(Region());
+}
+
+/// Empty unless `json` is an array of equally long rows, with each surface at most once.
+Canvas decode_canvas(simdjson::dom::array json, const NameIndex& names) {
+  std::vector<SurfaceId> surfaces;
+  SurfaceSet used_surfaces;
+  std::size_t column_count = 0;
+  for (const JsonElement element : json) {
+    simdjson::dom::array row;
+    if (element.get(row) != simdjson::SUCCESS || row.size() == 0 ||
+        (column_count != 0 && row.size() != column_count))
+      return {};
+    column_count = row.size();
+    for (const JsonElement name : row) {
+      const auto surface = name.is_string() ? names.find_surface(name) : std::nullopt;
+      if (!surface || used_surfaces.contains(*surface)) return {};
+      used_surfaces.insert(surfaces.emplace_back(*surface));
+    }
+  }
+  return surfaces.empty() ? Canvas()
+                          : make_grid_canvas(surfaces, static_cast<std::int64_t>(column_count));
+}
+
+Action read_action(FieldReader& reader, ActionType type, const SurfaceSet& surfaces,
+                   const NameIndex& names) {
+  Action action{.type = type, .surfaces = surfaces, .layer = read_layer(reader, type)};
   if (type == ActionType::kPlay) {
-    const auto asset = resolver.names.find_asset(reader.read_string("asset"));
+    const auto asset = names.find_asset(reader.read_string("asset"));
     if (!asset) reader.reject_field("asset", "an asset in the media manifest");
     action.asset = asset.value_or(AssetId());
     action.loop = reader.read_optional<bool>("loop").value_or(false);
@@ -95,13 +138,31 @@ Action read_action(FieldReader& reader, ActionType type, SurfaceResolver& resolv
   } else if (type == ActionType::kLevel) {
     action.opacity = read_opacity(reader, "level");
   }
+  if (action.replaces_clip())
+    action.duration_frames = reader.read_optional<std::int64_t>("duration_frames").value_or(0);
   return action;
 }
 
 std::vector<Action> read_actions(FieldReader& reader, SurfaceResolver& resolver) {
-  return reader.read_objects<Action>("actions", [&](FieldReader& fields) {
-    return read_action(fields, ActionType(fields.read_choice("type", kActionNames)), resolver);
+  std::vector<Action> actions;
+  reader.visit_objects("actions", [&](FieldReader& fields) {
+    const auto& names = resolver.names;
+    const auto type = ActionType(fields.read_choice("type", kActionNames));
+    const auto rows = type == ActionType::kPlay
+                          ? fields.read_optional<simdjson::dom::array>("canvas")
+                          : std::nullopt;
+    if (!rows) {
+      actions.push_back(read_action(fields, type, read_surfaces(fields, resolver), names));
+      if (type == ActionType::kPlay) actions.back().region = read_region(fields);
+      return;
+    }
+    const auto canvas = decode_canvas(*rows, names);
+    if (canvas.empty())
+      fields.reject_field("canvas", "equally long rows of surface names, with no name twice");
+    append_canvas_plays(read_action(fields, type, {}, names), canvas, actions);
+    resolver.current.action_index += canvas.size();
   });
+  return actions;
 }
 
 std::string read_cue_number(FieldReader& reader, TransportVerb verb,
@@ -129,6 +190,8 @@ TransportOperation read_operation(FieldReader& reader, TransportVerb verb,
     }
   } else if (verb == kActions) {
     operation.actions = read_actions(reader, resolver);
+  } else if (verb == kPanic) {
+    operation.duration_frames = reader.read_optional<std::int64_t>("duration_frames").value_or(0);
   } else if (verb == kStartPerformance) {
     operation.performance_name = reader.read_optional<std::string_view>("name").value_or("");
   }
@@ -140,9 +203,12 @@ TransportCommand read_operations(FieldReader& reader, SurfaceResolver& resolver)
   for (std::size_t index = 0; index < verb_names.size(); ++index) {
     verb_names.at(index) = get_verb_name(TransportVerb(index));
   }
-  return {reader.read_objects<TransportOperation>("operations", [&](FieldReader& fields) {
-    return read_operation(fields, TransportVerb(fields.read_choice("verb", verb_names)), resolver);
-  })};
+  TransportCommand command;
+  reader.visit_objects("operations", [&](FieldReader& fields) {
+    const auto verb = TransportVerb(fields.read_choice("verb", verb_names));
+    command.operations.push_back(read_operation(fields, verb, resolver));
+  });
+  return command;
 }
 
 ServiceChange read_service_change(FieldReader& reader, const NameIndex& names) {
@@ -276,7 +342,8 @@ Result<LevelBatch> decode_levels(JsonElement json, const NameIndex& names) {
   SurfaceResolver resolver{names};
   const auto add_level = [&](JsonElement element) {
     FieldReader reader(element);
-    actions.push_back(read_action(reader, ActionType::kLevel, resolver));
+    actions.push_back(
+        read_action(reader, ActionType::kLevel, read_surfaces(reader, resolver), names));
     return reader.finish_reading();
   };
   if (json.is_array()) {

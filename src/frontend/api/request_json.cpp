@@ -1,6 +1,7 @@
 #include "api/request_json.h"
 
 #include <boost/json/serialize.hpp>
+#include <boost/json/value_from.hpp>
 
 #include "api/request_decoder.h"
 #include "api/surface_json.h"
@@ -20,27 +21,31 @@ boost::json::object encode_action(const Action& action, const Rig& rig) {
   boost::json::object json{{"type", kActionNames.at(static_cast<std::size_t>(action.type))},
                            {"surfaces", encode_surfaces(action.surfaces.to_vector(), rig)},
                            {"layer", action.layer}};
+  if (action.layer == kMasterLayer) json["layer"] = kMasterName;
   if (action.type == ActionType::kPlay) json["asset"] = rig.assets.at(action.asset.value).name;
   if (action.loop) json["loop"] = true;
   if (action.type == ActionType::kSeek || action.position_frames != 0) {
     json["position_frames"] = action.position_frames;
   }
-  if (action.type == ActionType::kFade) {
-    json["opacity"] = encode_opacity(action.opacity);
+  if (action.type == ActionType::kFade) json["opacity"] = encode_opacity(action.opacity);
+  if (action.type == ActionType::kFade || action.duration_frames != 0)
     json["duration_frames"] = action.duration_frames;
-  }
+  if (!action.region.is_whole())
+    json["region"] = boost::json::value_from(encode_region(action.region));
   if (action.type == ActionType::kLevel) json["level"] = encode_opacity(action.opacity);
   return json;
 }
 
 boost::json::array encode_operations(const TransportCommand& command, const Rig& rig) {
   boost::json::array operations;
-  for (const auto& [verb, list, cue_number, actions, performance_name] : command.operations) {
+  for (const auto& [verb, list, cue_number, actions, performance_name, duration_frames] :
+       command.operations) {
     boost::json::object json{{"verb", get_verb_name(verb)}};
     if (!list.empty()) json["list"] = list;
     if (!cue_number.empty()) json["cue_number"] = cue_number;
     if (!actions.empty()) json["actions"] = encode_actions({actions}, rig);
     if (!performance_name.empty()) json["name"] = performance_name;
+    if (duration_frames != 0) json["duration_frames"] = duration_frames;
     operations.emplace_back(std::move(json));
   }
   return operations;

@@ -78,8 +78,10 @@ std::vector<Alarm> list_control_alarms(const ShowStatus& status, const Rig& rig)
   std::vector<std::string> hidden_layers;
   for (const auto& level : status.levels) {
     if (level.opacity > 0) continue;
-    hidden_layers.push_back(fmt::format("layer {} of {}", level.layer,
-                                        format_surfaces(level.surfaces.to_vector(), rig)));
+    hidden_layers.push_back(fmt::format(
+        "{} of {}",
+        level.layer == kMasterLayer ? "any layer" : fmt::format("layer {}", level.layer),
+        format_surfaces(level.surfaces.to_vector(), rig)));
   }
   if (!hidden_layers.empty()) {
     alarms.push_back(

@@ -21,6 +21,7 @@ boost::json::object encode_cue(const ShowCue& cue, TimecodeRate rate) {
       {"continuation", kContinuationNames.at(static_cast<std::size_t>(cue.continuation))},
       {"post_wait_frames", cue.post_wait_frames},
       {"timecode", nullptr}};
+  if (cue.is_disabled) json["disabled"] = true;
   if (cue.timecode_frame) json["timecode"] = format_timecode({rate, *cue.timecode_frame});
   return json;
 }

@@ -39,11 +39,11 @@ void sort_by_arrival(std::vector<ControlAttempt>& attempts) {
 }
 
 void remove_outdated_levels(std::vector<LevelInput>& levels) {
-  std::vector last_arrivals(kLayerCount * kMaxSurfaceCount, kDistantPast);
+  std::vector last_arrivals(kFaderCount * kMaxSurfaceCount, kDistantPast);
   for (auto& level : levels) {
     SurfaceSet outdated;
     level.action.surfaces.visit_members([&](SurfaceId surface) {
-      auto& last_arrival = last_arrivals.at((surface.value * kLayerCount) + level.action.layer);
+      auto& last_arrival = last_arrivals.at((surface.value * kFaderCount) + level.action.layer);
       if (level.latest_arrival < last_arrival) {
         outdated.insert(surface);
       } else if (!level.has_later_input) {

@@ -40,7 +40,7 @@ bool is_in_arrival_order(const ControlInput& input) {
 }
 
 void remove_superseded_levels(std::vector<LevelInput>& levels) {
-  std::array<SurfaceSet, kLayerCount> later_surfaces;
+  std::array<SurfaceSet, kFaderCount> later_surfaces;
   for (auto& level : std::views::reverse(levels)) {
     auto& later = later_surfaces.at(level.action.layer);
     level.action.surfaces = level.action.surfaces - later;

@@ -73,9 +73,17 @@ struct CommandReader {
   Operations read_operations() {
     if (const auto verb = take_verb(kShowVerbs)) return {{*verb}};
     if (reader.take_path("/panicInTime")) {
-      reader.take_number();
-      return {{kPanic}};
+      // No argument may prevent a panic: a time out of range is clamped, and a missing one is a
+      // cut.
+      const auto seconds = reader.take_number().value_or(0);
+      const auto frames =
+          seconds * 1s / std::chrono::duration<double>(names.get_rig().frame_rate.get_period());
+      return {{.verb = kPanic,
+               .duration_frames =
+                   frames > 0 ? std::llround(std::min<double>(frames, kMaxPanicFrames)) : 0}};
     }
+    if (reader.take_path("/master"))
+      return {{.verb = kActions, .actions = {read_master(names.get_rig().get_all_surfaces())}}};
     if (reader.take_path("/reset")) return make_reset_operations(show);
     if (reader.take_path("/surface")) return {{.verb = kActions, .actions = read_actions()}};
 
@@ -141,6 +149,11 @@ struct CommandReader {
   std::vector<Action> read_actions() {
     const auto surface_name = reader.take_segment();
     const auto surfaces = match_surfaces(surface_name);
+    if (reader.take_path("/master")) {
+      if (names.is_show_group(surface_name))
+        group_references.push_back({0, {std::string(surface_name)}});
+      return {read_master(surfaces)};
+    }
     const auto layer_pattern = reader.take_path("/layer") ? reader.take_segment() : "";
     auto action = read_action();
     action.surfaces = surfaces;
@@ -154,6 +167,13 @@ struct CommandReader {
     if (actions.empty())
       reader.record_error(fmt::format("it needs a layer from 0 to {}", kLayerCount - 1));
     return actions;
+  }
+
+  Action read_master(const SurfaceSet& surfaces) {
+    return {.type = ActionType::kLevel,
+            .surfaces = surfaces,
+            .layer = kMasterLayer,
+            .opacity = read_opacity("level")};
   }
 
   SurfaceSet match_surfaces(std::string_view pattern) {
@@ -182,13 +202,22 @@ struct CommandReader {
               .opacity = read_opacity("opacity"),
               .duration_frames = reader.require_integer("duration_frames", kMaxFrameCount)};
     }
-    if (name != "play" && name != "loop") reader.record_error(kUnknownAddress);
+    if (name == "fadeOut") {
+      return {.type = ActionType::kStop,
+              .duration_frames = reader.require_integer("duration_frames", kMaxFrameCount)};
+    }
+    const bool is_crossfade = name == "crossfade" || name == "crossfadeLoop";
+    if (name != "play" && name != "loop" && !is_crossfade) reader.record_error(kUnknownAddress);
     const auto asset_name = reader.take_string().value_or("");
     const auto asset = names.find_asset(asset_name);
     if (!asset)
       reader.record_error(
           fmt::format("\"{}\" is not an asset", asset_name.substr(0, kMaxIdentifierBytes)));
-    return {.type = ActionType::kPlay, .asset = asset.value_or(AssetId()), .loop = name == "loop"};
+    return {.type = ActionType::kPlay,
+            .asset = asset.value_or(AssetId()),
+            .loop = name == "loop" || name == "crossfadeLoop",
+            .duration_frames =
+                is_crossfade ? reader.require_integer("duration_frames", kMaxFrameCount) : 0};
   }
 
   std::int64_t read_opacity(std::string_view name) {

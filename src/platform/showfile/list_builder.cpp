@@ -71,6 +71,8 @@ void ListBuilder::copy_base_actions() {
     if (ShowCue* cue = find_cue(base_cue.number)) {
       cue->actions = base_cue.actions;
       cue->surface_names = base_cue.surface_names;
+      cue->is_disabled = base_cue.is_disabled;
+      cue->disabled_actions = base_cue.disabled_actions;
     }
   }
 }

@@ -96,10 +96,12 @@ std::string format_action(const Action& action, const SurfaceNames& surface_name
   if (action.type == ActionType::kSeek || action.position_frames != 0) {
     text += ", position = " + format_time(action.position_frames, rig.frame_rate);
   }
-  if (action.type == ActionType::kFade) {
-    text += fmt::format(", opacity = {}, duration = {}", encode_opacity(action.opacity),
-                        format_time(action.duration_frames, rig.frame_rate));
-  }
+  if (action.type == ActionType::kFade)
+    text += fmt::format(", opacity = {}", encode_opacity(action.opacity));
+  if (action.type == ActionType::kFade || action.duration_frames != 0)
+    text += ", duration = " + format_time(action.duration_frames, rig.frame_rate);
+  if (!action.region.is_whole())
+    text += fmt::format(", region = [{}]", fmt::join(encode_region(action.region), ", "));
   return text + " }";
 }
 
@@ -125,15 +127,17 @@ void append_cue(std::string& text, const ShowCue& cue, TimecodeRate timecode_rat
   if (cue.post_wait_frames != 0) {
     append_key(text, "post_wait", format_time(cue.post_wait_frames, rig.frame_rate));
   }
+  if (cue.is_disabled) append_key(text, "disabled", "true");
   text += "actions = [";
-  for (std::size_t index = 0; index < cue.actions.size(); ++index) {
-    const Action& action = cue.actions[index];
+  const auto& actions = cue.get_authored_actions();
+  for (std::size_t index = 0; index < actions.size(); ++index) {
+    const Action& action = actions[index];
     const auto names = cue.surface_names.empty()
                            ? infer_surface_names(action.surfaces, show.surface_groups, rig)
                            : cue.surface_names[index];
     text += "\n  " + format_action(action, names, rig) + ",";
   }
-  text += cue.actions.empty() ? "]\n" : "\n]\n";
+  text += actions.empty() ? "]\n" : "\n]\n";
 }
 
 }  // namespace

@@ -64,7 +64,12 @@ void add_actions(CLI::App& command, boost::json::object& action) {
                                  "First media frame (default: 0)");
   play.add_flag_callback("--loop", [&action] { action["loop"] = true; }, "Repeat the asset");
 
-  add_action(command, action, "stop", "Empty a layer");
+  add_field_option<std::int64_t>(play, "--duration-frames", action, "duration_frames",
+                                 "Length of a crossfade from the current clip (default: 0)");
+
+  CLI::App& stop = add_action(command, action, "stop", "Empty a layer");
+  add_field_option<std::int64_t>(stop, "--duration-frames", action, "duration_frames",
+                                 "Length of a fade-out (default: 0)");
   add_action(command, action, "pause", "Freeze a layer");
   add_action(command, action, "resume", "Continue a paused layer");
 
@@ -80,6 +85,10 @@ void add_actions(CLI::App& command, boost::json::object& action) {
 
   CLI::App& level = add_action(command, action, "level", "Set the fader of a layer");
   add_field_option<double>(level, "LEVEL", action, "level", "0 to 1")->required();
+  level
+      .add_flag_callback(
+          "--master", [&action] { action["layer"] = "master"; }, "Set the master of the surfaces")
+      ->excludes("--layer");
 }
 
 }  // namespace

@@ -37,6 +37,10 @@ CLI::App& add_verb(CLI::App& parent, const std::string& name, TransportVerb verb
     add_move("--next", kNextPlayhead, "Move to the next chain");
     add_move("--previous", kPreviousPlayhead, "Move to the previous chain")->excludes("--next");
   }
+  if (verb == kPanic) {
+    add_field_option<std::int64_t>(command, "--duration-frames", operation, "duration_frames",
+                                   "Length of the fade to black (default: 0)");
+  }
   if (verb == kStartPerformance) {
     add_field_option<std::string>(command, "NAME", operation, "name", "Name, for the report");
   }

@@ -79,6 +79,8 @@ struct VerifierInput {
   bool lead_may_differ = false;
   /// The files were copied from a running cluster, so the cue logs may outlast the frame logs.
   bool is_live_copy = false;
+  /// The bytes of one media frame, until the next call. Only a clip with a region needs them.
+  std::function<std::string_view(MediaPosition)> read_media_frame;
 };
 
 }  // namespace cuelock

@@ -9,7 +9,9 @@ from fractions import Fraction
 import xxhash
 
 MEDIA_FRAME_BYTES = 4096
+FRAME_SIDE = 64
 FULL_OPACITY = 65535
+LAYER_COUNT = 16
 POSITION_FIELDS = (
     "is_looping",
     "anchor_frame",
@@ -28,11 +30,33 @@ FADE_FIELDS = (
 )
 
 
+class BlockHash(int):
+    """The hash of the media frame at `offset` in `content`."""
+
+    content: bytes
+    offset: int
+
+    def hash_region(self, region):
+        left, top, right, bottom = (Fraction(str(edge)) * FRAME_SIDE for edge in region)
+        block = read_block(self.content, self.offset)
+        rows = [block[i : i + FRAME_SIDE] for i in range(0, MEDIA_FRAME_BYTES, FRAME_SIDE)]
+        rows = rows[math.floor(top) : math.ceil(bottom)]
+        pixels = b"".join(row[math.floor(left) : math.ceil(right)] for row in rows)
+        return xxhash.xxh3_64_intdigest(pixels)
+
+
+def read_block(content, offset):
+    return content[offset : offset + MEDIA_FRAME_BYTES].ljust(MEDIA_FRAME_BYTES, b"\0")
+
+
+def hash_block(content, offset):
+    block_hash = BlockHash(xxhash.xxh3_64_intdigest(read_block(content, offset)))
+    block_hash.content, block_hash.offset = content, offset
+    return block_hash
+
+
 def hash_media_blocks(content):
-    return [
-        xxhash.xxh3_64_intdigest(content[i : i + MEDIA_FRAME_BYTES].ljust(MEDIA_FRAME_BYTES, b"\0"))
-        for i in range(0, len(content), MEDIA_FRAME_BYTES)
-    ]
+    return [hash_block(content, offset) for offset in range(0, len(content), MEDIA_FRAME_BYTES)]
 
 
 def hash_staged_frames(content, source_frame_count, source_frame_rate, frame_rate):
@@ -65,6 +89,7 @@ class Layer:
     is_fade_suspended: bool = False
     is_position_chased: bool = False
     is_fade_chased: bool = False
+    region: list | None = None
 
     def get_position(self, frame):
         position = self.anchor_position
@@ -110,6 +135,19 @@ class Layer:
         self.is_suspended = self.is_fade_suspended = is_suspended
 
 
+def remove_clip(layers, layer_number, frame, duration_frames):
+    """The more opaque of the layer's clip and its outgoing clip fades out."""
+    clip = layers.pop(layer_number, None)
+    outgoing = layers.pop(layer_number + LAYER_COUNT, None)
+    if outgoing and outgoing.get_opacity(frame) > (clip.get_opacity(frame) if clip else 0):
+        remaining_frames = outgoing.fade_duration_frames - outgoing.count_fade_frames(frame)
+        clip, duration_frames = outgoing, min(duration_frames, remaining_frames)
+    if clip and duration_frames > 0:
+        fade = {"type": "fade", "opacity": 0, "duration_frames": duration_frames}
+        clip.apply_action(fade, frame, is_chased=False)
+        layers[layer_number + LAYER_COUNT] = clip
+
+
 class Playback:
     """Evaluates the lines of `cuelock export cues --transport` at non-decreasing show frames."""
 
@@ -117,6 +155,7 @@ class Playback:
         self._cues = sorted(cues, key=lambda cue: (cue["assigned_frame"], cue["log_index"]))
         self._next_cue_index = 0
         self._media_versions = media_versions
+        # The outgoing clip of a layer has the layer's number plus LAYER_COUNT.
         self._layers = defaultdict(dict)
         self._levels = {}
         self._frame = 0
@@ -144,14 +183,19 @@ class Playback:
 
     def compute_content_hash(self, surface):
         integers = []
+        master_level = self._levels.get((surface, "master"), FULL_OPACITY)
         for layer_number, layer in sorted(self._layers[surface].items()):
-            level = self._levels.get((surface, layer_number), FULL_OPACITY)
+            level = self._levels.get((surface, layer_number % LAYER_COUNT), FULL_OPACITY)
             opacity = layer.get_opacity(self._frame) * level // FULL_OPACITY
-            if opacity > 0:
+            if opacity > 0 and master_level > 0:
                 position = layer.get_position(self._frame)
                 media_hash = self._media_hashes[layer.asset][position]
+                if layer.region:
+                    media_hash = media_hash.hash_region(layer.region)
                 asset_index = self._asset_indexes[layer.asset]
                 integers += (layer_number, asset_index, position, opacity, media_hash)
+        if integers and master_level < FULL_OPACITY:
+            integers.append(master_level)
         return xxhash.xxh3_64_intdigest(struct.pack(f"<{len(integers)}Q", *integers))
 
     def _switch_media(self, version, frame):
@@ -170,7 +214,9 @@ class Playback:
             self._levels.clear()
             verb = "resume"
         if verb in ("stop", "panic"):
-            self._layers.clear()
+            for layers in self._layers.values():
+                for layer_number in range(LAYER_COUNT):
+                    remove_clip(layers, layer_number, frame, operation.get("duration_frames", 0))
         if verb in ("pause", "resume"):
             for layers in self._layers.values():
                 for layer in layers.values():
@@ -183,7 +229,7 @@ class Playback:
         current = layers.get(state["layer"])
         if state.get("conditional") and (current is None or current.asset != state["asset"]):
             return
-        layers.pop(state["layer"], None)
+        remove_clip(layers, state["layer"], self._frame, 0)
         if "asset" in state:
             layers[state["layer"]] = Layer(
                 asset=state["asset"],
@@ -200,6 +246,7 @@ class Playback:
                 is_fade_suspended=state["fade"]["suspended"],
                 is_position_chased=is_chased,
                 is_fade_chased=is_chased,
+                region=state.get("region"),
             )
         kept_fields = []
         if state.get("keeps_manual_position") and not current.is_position_chased:
@@ -216,16 +263,21 @@ class Playback:
         elif action["type"] == "play":
             if not self._media_hashes.get(action["asset"]):
                 return
+            remove_clip(layers, action["layer"], frame, action.get("duration_frames", 0))
             layers[action["layer"]] = Layer(
                 asset=action["asset"],
                 frame_count=len(self._media_hashes[action["asset"]]),
                 is_looping=action.get("loop", False),
                 anchor_frame=frame,
                 anchor_position=action.get("position_frames", 0),
+                fade_from=0,
+                fade_start_frame=frame,
+                fade_duration_frames=action.get("duration_frames", 0),
+                region=action.get("region"),
                 is_position_chased=is_chased,
                 is_fade_chased=is_chased,
             )
         elif action["type"] == "stop":
-            layers.pop(action["layer"], None)
+            remove_clip(layers, action["layer"], frame, action.get("duration_frames", 0))
         elif action["layer"] in layers:
             layers[action["layer"]].apply_action(action, frame, is_chased)

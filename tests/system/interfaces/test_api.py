@@ -148,7 +148,7 @@ def test_layers_follow_the_released_cues(cluster):
     body = fetch_layers()
     description = fetch_response(cluster, VOTER, "get", "/v1/openapi.json")[2]
     validate_instance(body, {"$ref": "#/components/schemas/Layers"}, description)
-    assert body["surfaces"][0] == {"name": "surface-0", "layers": []}
+    assert body["surfaces"][0] == {"name": "surface-0", "master": 1, "layers": []}
     defaults = {"asset": "asset-2", "opacity": 1, "level": 1, "paused": False}
     loop_position = (body["show_frame"] - play_frame) % 600
     assert body["surfaces"][1]["layers"] == [

@@ -45,6 +45,8 @@ Action draw_action() {
     action.asset = AssetId(draw_integer(3));
     action.loop = draw_integer(1) == 1;
     action.position_frames = draw_integer(599);
+    action.duration_frames = draw_integer(2);
+    if (draw_integer(1) == 1) action.region = make_region(draw_integer(6), 1, 1, 1, 7, 3);
   } else if (action.type == ActionType::kSeek) {
     action.position_frames = draw_integer(kMaxFrameCount);
   } else if (action.type == ActionType::kFade) {
@@ -120,6 +122,23 @@ RC_GTEST_PROP(RequestJson, RejectsEveryTruncatedRequest, ()) {
   const auto text = serialize(encode_request(draw_request(), kControlRig));
   const auto request = parse_request(text.substr(0, draw_integer(std::ssize(text) - 1)));
   RC_ASSERT(get_error_message(request).starts_with("invalid JSON at line 1"));
+}
+
+TEST(RequestJsonTest, RefusesMalformedCanvasesRegionsAndMasters) {
+  for (const auto& [fields, expected] : std::vector<std::array<const char*, 2>>{
+           {R"("canvas": [])", "actions[1].canvas"},
+           {R"("canvas": [["surface-0", "surface-1"], ["surface-2"]])", "actions[1].canvas"},
+           {R"("canvas": [["surface-0", "surface-0"]])", "actions[1].canvas"},
+           {R"("canvas": [["all"]])", "actions[1].canvas"},
+           {R"("canvas": [["surface-0"]], "surfaces": "all")", "surfaces"},
+           {R"("surfaces": "all", "region": [0.5, 0, 0.5, 1])", "actions[1].region"}}) {
+    const auto action = parse_action(
+        fmt::format(R"({{"type": "play", "layer": 0, "asset": "asset-0", {}}})", fields));
+    ASSERT_FALSE(action) << fields;
+    EXPECT_THAT(action.error().message, HasSubstr(expected));
+  }
+  EXPECT_FALSE(parse_action(R"({"type": "level", "surfaces": "all", "layer": 16, "level": 1})"));
+  EXPECT_FALSE(parse_action(R"({"type": "stop", "surfaces": "all", "layer": "master"})"));
 }
 
 TEST(RequestJson, NormalizesCueNumbers) {

@@ -34,6 +34,33 @@ std::string describe_translation(const std::vector<OscMessage>& messages,
   return fmt::format("{}", fmt::join(batches, "; "));
 }
 
+TransportOperation translate_operation(const OscMessage& message) {
+  return translate_messages({message}).value().batches.at(0).command.operations.at(0);
+}
+
+TEST(OscTranslator, NoFadeTimePreventsAPanic) {
+  for (const auto& [seconds, expected_frames] : std::vector<std::pair<double, std::int64_t>>{
+           {3, 180}, {0.5, 30}, {-1, 0}, {1e30, kMaxPanicFrames}}) {
+    const auto panic = translate_operation({"/panicInTime", {seconds}});
+    EXPECT_EQ(panic.verb, TransportVerb::kPanic);
+    EXPECT_EQ(panic.duration_frames, expected_frames);
+  }
+}
+
+TEST(OscTranslator, TranslatesMastersAndCrossfades) {
+  const SurfaceSet floor{SurfaceId(2)};
+  for (const auto& [message, expected] : std::vector<std::pair<OscMessage, Action>>{
+           {{"/master", {0.0}},
+            {ActionType::kLevel, make_protocol_rig().get_all_surfaces(), kMasterLayer}},
+           {{"/surface/floor/master", {0.0}}, {ActionType::kLevel, floor, kMasterLayer}},
+           {{"/surface/floor/layer/0/crossfadeLoop", {"song", 30}},
+            {.surfaces = floor, .asset = AssetId(1), .loop = true, .duration_frames = 30}},
+           {{"/surface/floor/layer/0/fadeOut", {9}},
+            {.type = ActionType::kStop, .surfaces = floor, .duration_frames = 9}}}) {
+    EXPECT_EQ(translate_operation(message).actions, std::vector{expected}) << message.address;
+  }
+}
+
 TEST(OscTranslator, TranslatesTransportAddresses) {
   for (const auto& [address, expected] : std::initializer_list<std::pair<const char*, const char*>>{
            {"/go", "go /"},

@@ -1,7 +1,9 @@
 #include <boost/json/serialize.hpp>
+#include <boost/json/value_from.hpp>
 
 #include "api/request_json.h"
 #include "api/staged_media.h"
+#include "showfile/action_fields.h"
 #include "verify/checks/log_checks.h"
 #include "verify/recording/export.h"
 #include "verify/reference/reference_timeline.h"
@@ -31,6 +33,7 @@ Result<json::object> encode_restored_layer(const RestoredLayer& restored, ShowFr
   json::object object{{"surfaces", surfaces}, {"layer", restored.layer}};
   const Layer& state = restored.state;
   if (state.empty()) return object;
+  if (!state.region.is_whole()) object["region"] = json::value_from(encode_region(state.region));
   if (restored.is_conditional) object["conditional"] = true;
   if (restored.keeps_manual_position) object["keeps_manual_position"] = true;
   if (restored.keeps_manual_fade) object["keeps_manual_fade"] = true;
@@ -56,6 +59,7 @@ Result<json::object> encode_operation(const ResolvedOperation& operation, ShowFr
   if (!operation.list.empty()) object["list"] = operation.list;
   if (!operation.cue_number.empty()) object["cue_number"] = operation.cue_number;
   if (operation.resets_controls) object["resets_controls"] = true;
+  if (operation.duration_frames != 0) object["duration_frames"] = operation.duration_frames;
   if (const auto& anchor = operation.anchor) {
     object["anchor"] = kAnchorNames.at(static_cast<std::size_t>(anchor->type));
     object["timecode"] = format_timecode(anchor->position);

@@ -24,8 +24,20 @@ std::uint64_t VersionDigests::get_digest(MediaPosition position) {
   if (!cache_[extent_index] || !cache_[extent_index]->is_used) load_extent(extent_index);
   CachedExtent& cached = *cache_[extent_index];
   const auto chunk_index = chunk.index % kChunksPerExtent;
-  if (!cached.hashed_chunks[chunk_index]) load_chunk(chunk, cached);
+  if (!cached.hashed_chunks[chunk_index] && load_chunk(chunk))
+    cached.hash_chunk(chunk_index, {buffer_->data(), buffer_->size()});
   return cached.digests[chunk_index][offset / kMediaFrameBytes];
+}
+
+std::string_view VersionDigests::read_frame(MediaPosition position) {
+  const auto [chunk, offset] = manifest_.locate_frame(position);
+  if (chunks_.size() > kMaxCachedChunkCount) chunks_.clear();
+  auto& bytes = chunks_[{chunk.asset, chunk.index}];
+  if (bytes.empty()) {
+    if (!load_chunk(chunk)) return {};
+    bytes.assign(buffer_->data(), buffer_->size());
+  }
+  return std::string_view(bytes).substr(offset, kMediaFrameBytes);
 }
 
 void VersionDigests::CachedExtent::hash_chunk(std::size_t chunk_index, std::string_view bytes) {
@@ -79,18 +91,16 @@ void VersionDigests::load_extent(std::size_t extent_index) {
   cache_[extent_index]->is_used = true;
 }
 
-void VersionDigests::load_chunk(ChunkId chunk, CachedExtent& cached) {
+bool VersionDigests::load_chunk(ChunkId chunk) {
   auto result = read_from_current_player(chunk);
   for (std::size_t attempt = 1; !result && attempt < players_.size(); ++attempt) {
     player_index_ = (player_index_ + 1) % players_.size();
     reader_.reset();
     result = read_from_current_player(chunk);
   }
-  if (!result) {
+  if (!result)
     error_ = Error{"no player has a valid copy of presented media: " + result.error().message};
-    return;
-  }
-  cached.hash_chunk(chunk.index % kChunksPerExtent, {buffer_->data(), buffer_->size()});
+  return result.has_value();
 }
 
 Result<> VersionDigests::open_reader() {
@@ -117,6 +127,15 @@ std::uint64_t MediaDigests::get_digest(MediaPosition position) {
   const auto digest = entry->second.get_digest(position);
   error_ = entry->second.get_error();
   return digest;
+}
+
+std::string_view MediaDigests::read_frame(MediaPosition position) {
+  get_digest(position);
+  if (error_) return {};
+  auto& version = versions_.at(position.version);
+  const auto frame = version.read_frame(position);
+  error_ = version.get_error();
+  return frame;
 }
 
 }  // namespace cuelock::verify

@@ -23,9 +23,14 @@ class VersionDigests {
 
   /// The result is meaningless once `get_error` returns an error.
   std::uint64_t get_digest(MediaPosition position);
+  /// Requires that `get_digest` has succeeded for `position`. The result is valid until the next
+  /// call.
+  std::string_view read_frame(MediaPosition position);
   [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
 
  private:
+  /// Enough for a different clip on every surface.
+  static constexpr std::size_t kMaxCachedChunkCount = 256;
   /// 96 MiB of digests for 48 GiB of media.
   static constexpr std::size_t kMaxCachedExtentCount = (std::size_t{48} << 30U) / kExtentBytes;
 
@@ -45,8 +50,8 @@ class VersionDigests {
   std::shared_ptr<CachedExtent> insert_extent(std::size_t extent_index);
   /// Also starts reading the next extent of the asset.
   void load_extent(std::size_t extent_index);
-  /// Tries the copy of every player.
-  void load_chunk(ChunkId chunk, CachedExtent& cached);
+  /// Reads into `buffer_`, and tries the copy of every player.
+  [[nodiscard]] bool load_chunk(ChunkId chunk);
   [[nodiscard]] Result<> open_reader();
   [[nodiscard]] Result<> read_from_current_player(ChunkId chunk);
 
@@ -60,6 +65,8 @@ class VersionDigests {
   ChunkLayout layout_;
   std::vector<std::shared_ptr<CachedExtent>> cache_;  ///< By extent index.
   std::deque<std::size_t> eviction_queue_;
+  /// By asset and chunk index.
+  std::map<std::pair<AssetId, std::int64_t>, std::string> chunks_;
   std::optional<Error> error_;
   ExtentBuffer read_ahead_buffer_;
   WorkerThread read_ahead_thread_{"read-ahead"};
@@ -73,6 +80,8 @@ class MediaDigests {
 
   /// The result is meaningless once `get_error` returns an error.
   std::uint64_t get_digest(MediaPosition position);
+  /// The result is valid until the next call, and empty after an error.
+  std::string_view read_frame(MediaPosition position);
   [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
 
  private:

@@ -73,6 +73,7 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   if (!copy_frame) return tl::unexpected(copy_frame.error());
   verify::MediaDigests digests(config);
   evidence->get_media_digest = [&](MediaPosition position) { return digests.get_digest(position); };
+  evidence->read_media_frame = [&](MediaPosition position) { return digests.read_frame(position); };
 
   Verifier verifier(std::move(*evidence));
   auto performance = options.performance ? verifier.select_performance(*options.performance)

@@ -15,8 +15,8 @@ void ReferenceLayer::execute_action(const Action& action, ShowFrame frame,
   switch (action.type) {
     case ActionType::kPlay:
       if (media.get_frame_count(action.asset) == 0) break;
-      clip_ = {action.asset, media.get_frame_count(action.asset), action.loop};
-      fade_ = {};
+      clip_ = {action.asset, media.get_frame_count(action.asset), action.loop, action.region};
+      fade_ = {0, kFullOpacity, frame, action.duration_frames};
       [[fallthrough]];
     case ActionType::kSeek:
       set_position(action.position_frames, frame);
@@ -45,7 +45,8 @@ void ReferenceLayer::switch_media(const MediaSwitch& media, ShowFrame frame) {
 }
 
 void ReferenceLayer::restore_state(const Layer& state, ShowFrame origin, const MediaSwitch& media) {
-  clip_ = {state.asset, state.empty() ? 0 : media.get_frame_count(state.asset), state.loop,
+  clip_ = {state.asset,  state.empty() ? 0 : media.get_frame_count(state.asset),
+           state.loop,   state.region,
            state.paused, state.suspended};
   set_position(state.anchor_position, origin + state.anchor_frame.value);
   fade_ = {state.start_opacity, state.end_opacity, origin + state.fade_start_frame.value,
@@ -67,10 +68,22 @@ void ReferenceLayer::apply_restore(const RestoredLayer& restored, ShowFrame orig
     clip_ = complete.clip_;
     is_position_chased_ = is_chased;
   }
+  clip_.region = restored.state.region;
   if (!restored.keeps_manual_fade || is_fade_chased_) {
     fade_ = complete.fade_;
     is_fade_chased_ = is_chased;
   }
+}
+
+void ReferenceLayer::take_outgoing_clip(const ReferenceLayer& layer, ShowFrame frame,
+                                        std::int64_t duration_frames) {
+  if ((layer.empty() ? 0 : layer.get_opacity(frame)) >= (empty() ? 0 : get_opacity(frame))) {
+    *this = layer;
+  } else {
+    const auto elapsed_frames = fade_.suspended ? 0 : frame - fade_.start_frame;
+    duration_frames = std::min(duration_frames, fade_.duration_frames - elapsed_frames);
+  }
+  fade_ = {get_opacity(frame), 0, frame, duration_frames};
 }
 
 void ReferenceLayer::set_suspended(bool suspended, ShowFrame frame) {

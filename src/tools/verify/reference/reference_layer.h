@@ -22,6 +22,9 @@ class ReferenceLayer {
   void apply_restore(const RestoredLayer& restored, ShowFrame origin, const MediaSwitch& media,
                      bool is_chased);
   void set_suspended(bool suspended, ShowFrame frame);
+  /// For an outgoing clip, before `layer` loses its own with a fade of `duration_frames`.
+  void take_outgoing_clip(const ReferenceLayer& layer, ShowFrame frame,
+                          std::int64_t duration_frames);
   void remove_clip() { clip_ = {}; }
   void reset_level() { level_ = kFullOpacity; }
 
@@ -30,6 +33,7 @@ class ReferenceLayer {
     return restored.keeps_manual_position && !is_position_chased_;
   }
   [[nodiscard]] AssetId get_asset() const { return clip_.asset; }
+  [[nodiscard]] const Region& get_region() const { return clip_.region; }
   /// Wrapped or clamped to the asset. Requires a layer that is not empty.
   [[nodiscard]] std::int64_t get_media_position(ShowFrame frame) const;
   /// Scaled by the level.
@@ -42,6 +46,7 @@ class ReferenceLayer {
     AssetId asset;
     std::int64_t frame_count = 0;
     bool loop = false;
+    Region region;
     bool paused = false;
     bool suspended = false;
     /// The position at `position_frame`, before it is wrapped or clamped.

@@ -14,8 +14,34 @@ std::int64_t get_start_offset(const Step& step) {
 
 void ReferenceStage::visit_layers(const auto& visit_layer) {
   for (Layers& layers : surfaces_) std::ranges::for_each(layers, visit_layer);
+  for (Layers& layers : outgoing_) std::ranges::for_each(layers, visit_layer);
   for (Sequence& sequence : sequences_) {
     if (sequence.followed) visit_layer(sequence.followed->layer);
+  }
+}
+
+void ReferenceStage::execute_action(const Action& action, SurfaceId surface, ShowFrame frame,
+                                    bool is_chased) {
+  if (action.layer == kMasterLayer) {
+    master_levels_.at(surface.value) = action.opacity;
+    return;
+  }
+  ReferenceLayer& layer = surfaces_.at(surface.value).at(action.layer);
+  ReferenceLayer& outgoing = outgoing_.at(surface.value).at(action.layer);
+  if (action.replaces_clip()) outgoing.take_outgoing_clip(layer, frame, action.duration_frames);
+  if (action.type == ActionType::kLevel) outgoing.execute_action(action, frame, media_);
+  layer.execute_action(action, frame, media_);
+  layer.mark_action(action, is_chased);
+}
+
+void ReferenceStage::stop_layers(ShowFrame frame, std::int64_t duration_frames) {
+  Action stop{.type = ActionType::kStop, .duration_frames = duration_frames};
+  for (SurfaceId surface; surface.value < surfaces_.size(); ++surface) {
+    for (stop.layer = 0; stop.layer < kLayerCount; ++stop.layer)
+      execute_action(stop, surface, frame, false);
+  }
+  for (Sequence& sequence : sequences_) {
+    if (sequence.followed) sequence.followed->layer.remove_clip();
   }
 }
 
@@ -23,11 +49,8 @@ void ReferenceStage::execute_actions(const std::vector<Action>& actions, ShowFra
                                      bool affects_follows, bool is_chased) {
   for (const Action& action : actions) {
     if (action.type == ActionType::kPlay && media_.get_frame_count(action.asset) == 0) continue;
-    for (const SurfaceId surface : action.surfaces.to_vector()) {
-      ReferenceLayer& layer = surfaces_.at(surface.value).at(action.layer);
-      layer.execute_action(action, frame, media_);
-      layer.mark_action(action, is_chased);
-    }
+    for (const SurfaceId surface : action.surfaces.to_vector())
+      execute_action(action, surface, frame, is_chased);
     if (!affects_follows) continue;
     detach_ended_follows(frame);
     for (Sequence& sequence : sequences_) {
@@ -65,10 +88,11 @@ void ReferenceStage::execute_operation(const ResolvedOperation& operation, LogIn
   if (operation.verb == kPause || operation.verb == kResume) {
     set_suspended(operation.verb == kPause, frame);
   } else if (operation.verb == kStop || operation.verb == kPanic) {
-    visit_layers([](ReferenceLayer& layer) { layer.remove_clip(); });
+    stop_layers(frame, operation.duration_frames);
   } else if (operation.resets_controls) {
     set_suspended(false, frame);
     visit_layers([](ReferenceLayer& layer) { layer.reset_level(); });
+    std::ranges::fill(master_levels_, kFullOpacity);
   }
   update_follows();
   if (anchor ? anchor->type == AnchorType::kStart : !operation.steps.empty()) {
@@ -179,7 +203,9 @@ void ReferenceStage::restore_layer(const RestoredLayer& restored, ShowFrame orig
   };
   for (const SurfaceId surface : restored.surfaces.to_vector()) {
     ReferenceLayer& layer = surfaces_.at(surface.value).at(restored.layer);
-    if (!is_kept(layer)) layer.apply_restore(restored, origin, media_, is_chased);
+    if (is_kept(layer)) continue;
+    layer.apply_restore(restored, origin, media_, is_chased);
+    outgoing_.at(surface.value).at(restored.layer).remove_clip();
   }
   std::erase_if(sequences_, [&](const Sequence& sequence) {
     return sequence.followed &&

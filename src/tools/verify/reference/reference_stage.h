@@ -26,7 +26,10 @@ class ReferenceStage {
   using Layers = std::array<ReferenceLayer, kLayerCount>;
 
   explicit ReferenceStage(const Rig& rig)
-      : surfaces_(rig.surfaces.size()), media_(get_initial_media(rig)) {}
+      : surfaces_(rig.surfaces.size()),
+        outgoing_(surfaces_),
+        master_levels_(surfaces_.size(), kFullOpacity),
+        media_(get_initial_media(rig)) {}
 
   void execute_actions(const std::vector<Action>& actions, ShowFrame frame, bool affects_follows,
                        bool is_chased = false);
@@ -38,6 +41,12 @@ class ReferenceStage {
   std::vector<Action> execute_step(const DueStep& due);
 
   [[nodiscard]] const std::vector<Layers>& get_surfaces() const { return surfaces_; }
+  [[nodiscard]] const Layers& get_outgoing_clips(SurfaceId surface) const {
+    return outgoing_.at(surface.value);
+  }
+  [[nodiscard]] std::int64_t get_master_level(SurfaceId surface) const {
+    return master_levels_.at(surface.value);
+  }
   [[nodiscard]] MediaVersion get_media_version() const { return media_.version; }
 
  private:
@@ -68,6 +77,8 @@ class ReferenceStage {
     [[nodiscard]] bool is_chain() const { return !operation->anchor || is_detached; }
   };
 
+  void execute_action(const Action& action, SurfaceId surface, ShowFrame frame, bool is_chased);
+  void stop_layers(ShowFrame frame, std::int64_t duration_frames);
   void end_sequences(const ResolvedOperation& operation);
   void remove_triggered_steps(const ResolvedOperation& operation, ShowFrame frame);
   void restore_layer(const RestoredLayer& restored, ShowFrame origin, bool is_chased);
@@ -77,10 +88,12 @@ class ReferenceStage {
   /// Call it before any change at `frame`, and `update_follows` afterwards.
   void detach_ended_follows(ShowFrame frame);
   void update_follows();
-  /// Visits every layer, and every followed copy.
+  /// Visits every layer, outgoing clip and followed copy.
   void visit_layers(const auto& visit_layer);
 
   std::vector<Layers> surfaces_;
+  std::vector<Layers> outgoing_;
+  std::vector<std::int64_t> master_levels_;
   MediaSwitch media_;
   std::vector<Sequence> sequences_;  ///< In the order of their starts.
 };

@@ -1,5 +1,7 @@
 #include "verify/reference/reference_timeline.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/hash.h"
 
 namespace cuelock::verify {
@@ -25,9 +27,8 @@ const ExpectedFrame& ReferenceTimeline::compute_frame(ShowFrame frame) {
   }
   expected_.frame = frame;
   expected_.content_hashes.clear();
-  for (const auto& layers : stage_.get_surfaces()) {
-    expected_.content_hashes.push_back(hash_content(layers, frame));
-  }
+  for (SurfaceId surface; surface.value < stage_.get_surfaces().size(); ++surface)
+    expected_.content_hashes.push_back(hash_content(surface, frame));
   return expected_;
 }
 
@@ -87,24 +88,30 @@ const ResolvedOperation* ReferenceTimeline::execute_request(const LoggedRequest&
   return &operations[operation_index];
 }
 
-std::uint64_t ReferenceTimeline::hash_content(const ReferenceStage::Layers& layers,
-                                              ShowFrame frame) const {
+std::uint64_t ReferenceTimeline::hash_content(SurfaceId surface, ShowFrame frame) const {
   constexpr std::size_t kWordsPerLayer = 5;
-  std::array<std::uint64_t, kWordsPerLayer * kLayerCount> words{};
-  std::size_t word_count = 0;
-  for (std::size_t layer_index = 0; layer_index < kLayerCount; ++layer_index) {
-    const ReferenceLayer& layer = layers[layer_index];
+  boost::container::static_vector<std::uint64_t, (2 * kWordsPerLayer * kLayerCount) + 1> words;
+  const auto& layers = stage_.get_surfaces()[surface.value];
+  const auto& outgoing_clips = stage_.get_outgoing_clips(surface);
+  const auto master_level = stage_.get_master_level(surface);
+  for (std::size_t index = 0; master_level > 0 && index < 2 * kLayerCount; ++index) {
+    const ReferenceLayer& layer =
+        (index < kLayerCount ? layers : outgoing_clips)[index % kLayerCount];
     const auto opacity = layer.get_shown_opacity(frame);
     if (opacity == 0) continue;
-    const auto position = layer.get_media_position(frame);
-    words[word_count++] = layer_index;
-    words[word_count++] = layer.get_asset().value;
-    words[word_count++] = position;
-    words[word_count++] = opacity;
-    words[word_count++] =
-        evidence_.get_media_digest({layer.get_asset(), position, stage_.get_media_version()});
+    const MediaPosition position{layer.get_asset(), layer.get_media_position(frame),
+                                 stage_.get_media_version()};
+    const Region& region = layer.get_region();
+    words.push_back(index);
+    words.push_back(position.asset.value);
+    words.push_back(position.frame);
+    words.push_back(opacity);
+    words.push_back(region.is_whole()
+                        ? evidence_.get_media_digest(position)
+                        : hash_bytes(crop_frame(evidence_.read_media_frame(position), region)));
   }
-  return hash_words(std::span(words).first(word_count));
+  if (!words.empty() && master_level < kFullOpacity) words.push_back(master_level);
+  return hash_words({words.data(), words.size()});
 }
 
 }  // namespace cuelock::verify

@@ -49,8 +49,7 @@ class ReferenceTimeline {
   /// Returns the operation, if the request has any.
   const ResolvedOperation* execute_request(const LoggedRequest& logged,
                                            std::size_t operation_index);
-  [[nodiscard]] std::uint64_t hash_content(const ReferenceStage::Layers& layers,
-                                           ShowFrame frame) const;
+  [[nodiscard]] std::uint64_t hash_content(SurfaceId surface, ShowFrame frame) const;
 
   const VerifierInput& evidence_;
   const LogInterpreter& interpreter_;
