@@ -9,8 +9,10 @@ constexpr Duration kTransitAllowance = 2ms;
 /// Two syncs, because one may be in progress, a round trip and four wake-ups take at most 6 ms.
 constexpr Duration kCommitTimeout = 7ms;
 
-/// An election and a round.
-constexpr Duration kHandoverTimeout = 20ms;
+/// A vote, its sync, and the new leader's first exchange with the followers and the sinks.
+constexpr Duration kHandoverTimeout = 12ms;
+/// A leader waits for 5 s before it hands over to a rack that has lost the leadership.
+constexpr Duration kMaxHandoverDelay = 5s + kRecoveryTimeout;
 
 /// No operation may follow the fourth go to or back of one command.
 bool exceeds_restore_limit(const Request& request) {
@@ -52,13 +54,17 @@ TimingChecker::TimingChecker(Cluster& cluster) : cluster_(cluster), rig_(cluster
 
 void TimingChecker::schedule_readiness_check() {
   cluster_.get_scheduler().schedule_task(kReadinessCheckInterval, [this] {
-    if (cluster_.get_fault_end() + kRecoveryTimeout <= cluster_.get_time()) check_readiness();
+    check_recovery();
     schedule_readiness_check();
   });
 }
 
+void TimingChecker::check_recovery() const {
+  if (cluster_.get_fault_end() + kRecoveryTimeout <= cluster_.get_time()) check_readiness();
+}
+
 void TimingChecker::check_readiness() const {
-  if (cluster_.get_time() < handover_end_) return;
+  if (cluster_.get_time() < handover_time_ + kHandoverTimeout) return;
   if (sink_lacks_prefix_) throw Violation("the sink lacks old entries without a recent fault");
   for (const NodeId node : rig_.list_voters_and_sinks()) {
     const auto status = cluster_.get_host(node).get_status();
@@ -127,8 +133,19 @@ void TimingChecker::check_backfill(const ClosedTick& tick) {
     throw Violation("the sink lacks old entries although a voter has them");
 }
 
+void TimingChecker::check_handover(NodeId leader) {
+  const auto now = cluster_.get_time();
+  const auto previous_time = std::exchange(handover_time_, now);
+  const auto fault_end = cluster_.get_fault_end();
+  if (fault_end + kRecoveryTimeout <= previous_time || fault_end + kMaxHandoverDelay < now) {
+    throw Violation("voter-{} hands over for the second time, or over {} s, after the last fault",
+                    leader.value, kMaxHandoverDelay / 1s);
+  }
+  cluster_.get_scheduler().schedule_task(kHandoverTimeout, [this] { check_recovery(); });
+}
+
 void TimingChecker::observe_event(NodeId node, std::string_view name) {
-  if (name == "placement_handover") handover_end_ = cluster_.get_time() + kHandoverTimeout;
+  if (name == "placement_handover") check_handover(node);
   if (!rig_.is_sink(node) || rig_.has_sink_pairs()) return;
   if (name == "backfill_started") {
     sink_lacks_prefix_ = true;

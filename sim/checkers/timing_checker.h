@@ -39,6 +39,9 @@ class TimingChecker final : public Observer {
 
  private:
   void schedule_readiness_check();
+  void check_recovery() const;
+  /// Each fault permits one handover to another rack. The cluster is ready again 12 ms later.
+  void check_handover(NodeId leader);
   void check_backfill(const ClosedTick& tick);
   /// A leader commits an entry as soon as it knows that a majority has synced it.
   void check_commit_index(NodeId leader, const AppendRequest& request) const;
@@ -57,8 +60,7 @@ class TimingChecker final : public Observer {
 
   Cluster& cluster_;
   const Rig& rig_;
-  /// A leader may move to another rack several seconds after a fault.
-  GlobalTime handover_end_;
+  GlobalTime handover_time_{-kForever};
   GlobalTime last_tick_time_;
   GlobalTime last_presentation_time_;
   /// The release that the sink restored from a player, and whether it still lacks the other
