@@ -221,6 +221,7 @@ void ReleaseCoordinator::manage_sink_round(const SinkEvidence& evidence) {
       context_.record_event("sink_admitted");
     } else if (member == nullptr && inputs.previous.find_member(sink) != nullptr) {
       context_.record_event("sink_excluded");
+      miss_count_ = 0;  // This round removes the cause of the misses.
     }
   }
   dark_surfaces_ = reports_.find_dark_surfaces(round);

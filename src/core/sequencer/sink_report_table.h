@@ -11,14 +11,14 @@ class SinkReportTable {
   struct Row {
     ReleaseReport report{.member = MemberReport()};
     LocalTime time = kDistantPast;
-    /// The last time at which it could hold, or its first report.
+    /// The last time at which it could hold, or its first report, or else the start of the term.
     LocalTime hold_time = kDistantPast;
 
     [[nodiscard]] const MemberReport& get_member() const { return report.member.value(); }
   };
 
   explicit SinkReportTable(const NodeContext& context)
-      : context_(context), rows_(context.rig.sink_count) {}
+      : context_(context), rows_(context.rig.sink_count, {.hold_time = context.now}) {}
 
   /// Ignores an outdated report.
   void add_report(const ReleaseReport& report);

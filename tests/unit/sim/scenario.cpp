@@ -5,8 +5,7 @@
 
 namespace cuelock::sim {
 
-void Scenario::start_cluster(Rig rig, const std::optional<NetworkProfile>& profile,
-                             std::uint64_t seed) {
+void Scenario::create_cluster(Rig rig, std::uint64_t seed) {
   cluster_ = &simulation_.emplace(std::move(rig), seed).get_cluster();
   cluster_->add_observer(*this);
   cluster_->add_observer(ticks_);
@@ -16,6 +15,11 @@ void Scenario::start_cluster(Rig rig, const std::optional<NetworkProfile>& profi
   players_ = cluster_->get_rig().list_nodes(Role::kPlayer);
   sinks_ = cluster_->get_sinks();
   sink_ = sinks_.front();
+}
+
+void Scenario::start_cluster(Rig rig, const std::optional<NetworkProfile>& profile,
+                             std::uint64_t seed) {
+  create_cluster(std::move(rig), seed);
   if (profile) cluster_->apply_profile(*profile);
   cluster_->start_processes();
   advance_time(kRecoveryTimeout);

@@ -28,6 +28,8 @@ MATCHER_P(is_refused, reason, "") {
 /// is healed, must make progress, and has its history verified. Set CUELOCK_TRACE for a trace.
 class Scenario : public testing::Test, private Observer {
  protected:
+  /// Every node is stopped.
+  void create_cluster(Rig rig, std::uint64_t seed = 1);
   /// Starts every node and waits until the timing checks apply. With a `profile`, they apply only
   /// after the test body, which must assert its own limits.
   void start_cluster(Rig rig = make_rig(5, 2), const std::optional<NetworkProfile>& profile = {},

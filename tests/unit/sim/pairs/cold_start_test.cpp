@@ -1,0 +1,177 @@
+// Starts of a rig in which a sink or a pair is absent or erased, and the loss of a whole pair.
+
+#include <fmt/format.h>
+
+#include "sim/scenario.h"
+
+namespace cuelock::sim {
+namespace {
+
+struct MissingSinks {
+  std::size_t sink_count;
+  /// The indexes of the sinks. The first round has sink 0 as its arbiter.
+  std::vector<std::size_t> indexes;
+};
+
+std::string name_missing_sinks(const testing::TestParamInfo<MissingSinks>& info) {
+  return fmt::format("{}_of_{}", fmt::join(info.param.indexes, "_"), info.param.sink_count);
+}
+
+/// Each pair has one surface.
+class MissingSinkScenario : public Scenario, public testing::WithParamInterface<MissingSinks> {
+ protected:
+  void SetUp() override {
+    const auto rig = make_rig(3, 1, GetParam().sink_count);
+    for (const auto index : GetParam().indexes) missing_sinks_.push_back(rig.get_sink(index));
+    for (const auto surface : rig.get_all_surfaces().to_vector()) {
+      const bool is_lost = exclude_nodes(rig.list_sinks(surface), missing_sinks_).empty();
+      (is_lost ? lost_surfaces_ : served_surfaces_).insert(surface);
+    }
+    create_cluster(rig);
+  }
+
+  void start_whole_rig() {
+    start_nodes(nodes_);
+    advance_time(kRecoveryTimeout);
+  }
+
+  void expect_pictures_on(const SurfaceSet& surfaces) {
+    const auto first_tick = last_tick_;
+    blank_count_ = 0;
+    advance_time(200ms);
+    const auto blank_surfaces = cluster_->get_rig().get_all_surfaces() - surfaces;
+    EXPECT_GE(last_tick_ - first_tick, 10);
+    EXPECT_EQ(blank_count_, (last_tick_ - first_tick) * std::ssize(blank_surfaces.to_vector()));
+  }
+
+  void take_lost_surfaces_out_of_service() {
+    for (const auto surface : lost_surfaces_.to_vector())
+      EXPECT_THAT(send_request(make_request(ServiceChange{surface, false})), is_acknowledged());
+    advance_time(100ms);
+  }
+
+  void expect_show_on_served_surfaces() {
+    expect_pictures_on(served_surfaces_);
+    EXPECT_THAT(send_request(make_cue(served_surfaces_)), is_on_time());
+    if (!lost_surfaces_.empty()) {
+      EXPECT_THAT(send_request(make_cue()), is_refused(RefusalReason::kSurfaceDark));
+    }
+    take_lost_surfaces_out_of_service();
+    EXPECT_THAT(send_request(make_cue()), is_on_time());
+    EXPECT_TRUE(get_status(get_leader()).ready);
+  }
+
+  /// The power fails while further cues are unsynced. Returns the acknowledged attempts.
+  std::vector<const Attempt*> cut_power_during_cues() {
+    std::vector<const Attempt*> attempts;
+    for (int count = 0; count < 100; ++count) {
+      attempts.push_back(&cluster_->submit_request(get_leader(), make_cue()));
+      advance_time(1ms);
+    }
+    cut_power(nodes_);
+    advance_time(100ms);
+    std::erase_if(attempts, [](const Attempt* attempt) { return !attempt->reply; });
+    EXPECT_GT(attempts.size(), 50U);
+    return attempts;
+  }
+
+  void expect_same_replies(const std::vector<const Attempt*>& attempts) {
+    for (const auto* attempt : attempts) EXPECT_EQ(send_request(attempt->request), attempt->reply);
+  }
+
+  NodeList missing_sinks_;
+  SurfaceSet lost_surfaces_;
+  SurfaceSet served_surfaces_;
+};
+
+using PairColdStartTest = MissingSinkScenario;
+
+TEST_P(PairColdStartTest, FirstStartDoesNotWaitForAbsentSinks) {
+  start_nodes(exclude_nodes(nodes_, missing_sinks_));
+  advance_time(kRecoveryTimeout);
+  expect_show_on_served_surfaces();
+  EXPECT_FALSE(muted_);
+}
+
+TEST_P(PairColdStartTest, PowerLossThatErasesSinksLosesNoCue) {
+  start_whole_rig();
+  const auto attempts = cut_power_during_cues();
+  for (const auto sink : missing_sinks_) get_disk(sink).replace_content({});
+  start_whole_rig();
+  expect_pictures_on(cluster_->get_rig().get_all_surfaces());
+  EXPECT_TRUE(muted_);
+  expect_same_replies(attempts);
+}
+
+TEST_P(PairColdStartTest, PowerLossWithoutTheReturnOfSinksLosesNoCue) {
+  start_whole_rig();
+  const auto attempts = cut_power_during_cues();
+  start_nodes(exclude_nodes(nodes_, missing_sinks_));
+  advance_time(kRecoveryTimeout);
+  // The voters cannot tell an absent member from one that presents behind a partition.
+  EXPECT_FALSE(get_status(get_leader()).presenting);
+  cluster_->get_host(get_leader()).force_recovery();
+  advance_time(kRecoveryTimeout);
+  expect_show_on_served_surfaces();
+  EXPECT_TRUE(muted_);
+  expect_same_replies(attempts);
+}
+
+INSTANTIATE_TEST_SUITE_P(Pair, PairColdStartTest,
+                         testing::Values(MissingSinks{2, {0}}, MissingSinks{2, {1}},
+                                         MissingSinks{4, {0}}, MissingSinks{4, {3}},
+                                         MissingSinks{4, {0, 1}}, MissingSinks{4, {2, 3}},
+                                         MissingSinks{6, {4, 5}}),
+                         name_missing_sinks);
+
+using WholePairLossTest = MissingSinkScenario;
+
+TEST_P(WholePairLossTest, CuesResumeOnceItsSurfacesAreOutOfService) {
+  start_whole_rig();
+  cluster_->submit_request(get_leader(), make_cue());
+  advance_time(1ms);
+  cut_power(missing_sinks_);
+  advance_time(100ms);
+  expect_pictures_on(served_surfaces_);
+  // The lost pair may still be presenting, so no cue runs.
+  EXPECT_THAT(send_request(make_cue(served_surfaces_)), testing::Not(is_acknowledged()));
+  EXPECT_FALSE(get_status(get_leader()).ready);
+  take_lost_surfaces_out_of_service();
+  EXPECT_THAT(send_request(make_cue()), is_on_time());
+  expect_pictures_on(served_surfaces_);
+  EXPECT_TRUE(get_status(get_leader()).ready);
+}
+
+INSTANTIATE_TEST_SUITE_P(Pair, WholePairLossTest,
+                         testing::Values(MissingSinks{4, {0, 1}}, MissingSinks{4, {2, 3}},
+                                         MissingSinks{6, {0, 1}}, MissingSinks{6, {4, 5}}),
+                         name_missing_sinks);
+
+class OptionalPairTest : public Scenario {
+ protected:
+  void SetUp() override {
+    auto rig = make_rig(3, 2, 4);
+    rig.surfaces.back().optional = true;
+    start_cluster(rig);
+    optional_sinks_ = rig.list_sinks(kSurface1);
+  }
+
+  NodeList optional_sinks_;
+};
+
+TEST_F(OptionalPairTest, ShortSilenceOfBothSinksLeavesThePicture) {
+  drop_messages(optional_sinks_, voters_, [](const Message& /*message*/) { return true; }, 60ms);
+  advance_time(500ms);
+  EXPECT_EQ(blank_count_, 0);
+}
+
+TEST_F(OptionalPairTest, CuesResumeWithoutAnOperatorAfterItsLoss) {
+  cut_power(optional_sinks_);
+  const auto reply = send_request(make_cue(SurfaceSet{kSurface0}));
+  EXPECT_THAT(reply, is_acknowledged());
+  EXPECT_LE(reply.assigned_frame - reply.requested_frame, 10);
+  EXPECT_THAT(send_request(make_cue()), is_acknowledged());
+}
+
+}  // namespace
+}  // namespace cuelock::sim
