@@ -5,6 +5,7 @@
 #include <csignal>
 #include <iostream>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "sim/workload/random_show.h"
@@ -17,7 +18,8 @@ struct Options {
   std::uint64_t seed_count = 1000;
   unsigned job_count = std::thread::hardware_concurrency();
   std::size_t max_failure_count = 1;
-  std::vector<std::size_t> sink_counts{1};
+  /// Its size is coprime to the period of the seeds that have a packet cost.
+  std::vector<std::size_t> sink_counts{1, 2, 4, 2, 1, 2, 6};
   bool trace = false;
   bool arena = false;
   std::int64_t arena_minutes = 180;
@@ -31,7 +33,7 @@ struct Options {
 struct Summary {
   std::uint64_t passed_count = 0;
   Coverage coverage;
-  std::map<std::uint64_t, std::string> failures;  ///< By seed.
+  std::set<std::uint64_t> failures;  ///< The seeds.
 };
 
 /// Prepared before each seed, because a signal handler must not allocate.
@@ -65,7 +67,9 @@ Summary run_seeds(const Options& options) {
         ++summary.passed_count;
         summary.coverage += *result;
       } else {
-        summary.failures.emplace(seed, result.error().message);
+        summary.failures.insert(seed);
+        fmt::print("FAILED seed {}: {}\n", seed, result.error().message);
+        std::ignore = std::fflush(stdout);
       }
       if (summary.failures.size() >= options.max_failure_count) return;
     }
@@ -90,13 +94,9 @@ void print_summary(const Summary& summary, const Options& options) {
   fmt::print("{} ticks, {} messages, {} requests, {} acknowledgements, {} timecode triggers\n",
              coverage.tick_count, coverage.message_count, coverage.request_count,
              coverage.acknowledgement_count, coverage.trigger_count);
-  for (const auto& [seed, message] : summary.failures) {
-    fmt::print("FAILED seed {}: {}\n", seed, message);
-  }
   if (!summary.failures.empty()) {
     fmt::print("Reproduce with: scripts/simulate --first-seed {} --sinks {} --trace{}\n",
-               summary.failures.begin()->first,
-               options.get_sink_count(summary.failures.begin()->first),
+               *summary.failures.begin(), options.get_sink_count(*summary.failures.begin()),
                options.arena ? fmt::format(" --arena --minutes {}", options.arena_minutes) : "");
   }
   fmt::print("Seeds: {} passed, {} failed\n", summary.passed_count, summary.failures.size());
