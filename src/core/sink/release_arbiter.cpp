@@ -48,8 +48,10 @@ void ReleaseArbiter::update_membership(bool has_registers) {
     asserted_epoch_ = round.epochs.at(context_.rig.get_pair(context_.id));
     recorder_.record_assertion({asserted_epoch_, presenter_.get_frame_at(context_.now) + 1});
   }
+  // Before the rig's first release, a player that has missed its feed renders nothing.
+  const auto release = log_.store.get_release();
   log_.may_present = has_asserted_epoch() && has_registers && log_.has_current_release() &&
-                     log_.store.get_release() >= round.kept;
+                     release >= round.kept && release != LogPosition();
   if (!log_.may_present) presenter_.stop_presentation();
 }
 

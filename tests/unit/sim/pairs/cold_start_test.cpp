@@ -147,6 +147,21 @@ INSTANTIATE_TEST_SUITE_P(Pair, WholePairLossTest,
                                          MissingSinks{6, {0, 1}}, MissingSinks{6, {4, 5}}),
                          name_missing_sinks);
 
+using PairFirstStartTest = Scenario;
+
+TEST_F(PairFirstStartTest, NoSinkPresentsBeforeTheFirstRelease) {
+  create_cluster(make_rig(3, 2, 2));
+  // Players render nothing before their first update.
+  drop_messages(voters_, players_, is_message<FeedUpdate>, 500ms);
+  simulation_->get_triggers().run_after_event(
+      [](std::string_view name) { return name == "clock_era_started"; },
+      [this](NodeId /*sink*/) { kill_nodes(voters_); });
+  start_nodes(nodes_);
+  advance_time(3s);
+  ASSERT_FALSE(simulation_->get_triggers().has_pending_triggers());
+  EXPECT_EQ(blank_count_, 0);
+}
+
 class OptionalPairTest : public Scenario {
  protected:
   void SetUp() override {

@@ -64,5 +64,42 @@ TEST_F(PairQuorumLossTest, ArbiterAdoptsTheRoundOfAMemberInDoubt) {
   expect_pictures_without_voters();
 }
 
+TEST_F(PairQuorumLossTest, WitnessStaysInDoubtAboutAProposalThatItHasMissed) {
+  const auto witness = get_witness();
+  simulation_->get_triggers().run_after_message(
+      [](const Message& message) {
+        const auto* update = std::get_if<MemberUpdate>(&message);
+        return update != nullptr && !update->state.doubts.steps.empty();
+      },
+      [=, this](NodeId /*sender*/) {
+        cluster_->get_network().add_fault(exclude_nodes(nodes_, players_), {witness}, kLinkDown,
+                                          300ms);
+      });
+  kill_voters_at(has_open_proposal);
+  const auto cue_sequence = presented_record_.cue_sequence;
+  cluster_->submit_request(get_leader(), make_cue());
+  advance_time(200ms);
+  EXPECT_GT(blank_count_, 0);
+  advance_time(200ms);
+  EXPECT_EQ(presented_record_.cue_sequence, cue_sequence + 1);
+}
+
+TEST_F(PairQuorumLossTest, WitnessThatHasLostItsMarkerLatchesNothing) {
+  const auto witness = get_witness();
+  const auto release_index = get_status(witness).release_index;
+  drop_messages(nodes_, {witness}, has_open_proposal, 10ms);
+  simulation_->get_triggers().run_after_message(has_open_proposal, [=, this](NodeId /*sender*/) {
+    kill_nodes(voters_);
+    cut_power({witness});
+  });
+  cluster_->submit_request(get_leader(), make_cue());
+  advance_time(20ms);
+  ASSERT_FALSE(simulation_->get_triggers().has_pending_triggers());
+  // Its predecessor may have been sealed, and the leader may have logged that nothing is released.
+  start_nodes({witness});
+  advance_time(500ms);
+  EXPECT_EQ(get_status(witness).release_index, release_index);
+}
+
 }  // namespace
 }  // namespace cuelock::sim
