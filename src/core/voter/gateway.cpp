@@ -178,7 +178,11 @@ std::optional<Reply> Gateway::advance_attempt(Attempt& attempt) {
   if (view_.unavailability != RefusalReason::kNone) return find_local_refusal(attempt);
   if (!attempt.received_frame) return make_refusal(RefusalReason::kSinkUnavailable);
   if (context_.now >= attempt.next_forward_time) {
-    const auto doubling_count = std::min(attempt.forward_count++ / 2, kMaxForwardDoublingCount);
+    // The leader holds every later request until it has the first, so that one does not back off.
+    const bool is_first =
+        predecessor_sequence == 0 && attempt.request.bytes.size() <= kDatagramPayloadBudget;
+    const auto doubling_count =
+        std::min(attempt.forward_count++ / 2, is_first ? 0 : kMaxForwardDoublingCount);
     attempt.next_forward_time = context_.now +
                                 ((reply_timeout_ + kBatchingDelay) * (1 << doubling_count)) +
                                 (static_cast<std::int64_t>(unlogged_count_) * kQueueingDelay);

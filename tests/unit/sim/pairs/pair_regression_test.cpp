@@ -94,5 +94,13 @@ TEST_F(PairRegressionTest, CancelThatIsKeptAcrossErasIsUnconfirmed) {
   EXPECT_EQ(send_request(cancel).status, ReplyStatus::kUnconfirmed);
 }
 
+TEST_F(PairRegressionTest, OldestForwardedRequestIsRepeatedWithoutABackoff) {
+  const auto follower = list_followers().front();
+  drop_messages({follower}, voters_, is_message<ForwardedRequests>, 170ms);
+  const auto& attempt = cluster_->submit_request(follower, make_cue());
+  ASSERT_THAT(wait_for_reply(attempt), is_acknowledged());
+  EXPECT_LE((attempt.replied_at - attempt.sent_at) / 1ms, 195);
+}
+
 }  // namespace
 }  // namespace cuelock::sim
