@@ -23,9 +23,13 @@ void MediaTable::merge_report(const MediaReport& report) {
   }
 }
 
-void MediaTable::send_to_voters() const {
+void MediaTable::send_pages(std::vector<NodeId> nodes, std::size_t pair) const {
+  const Rig& rig = context_.rig;
+  std::erase_if(nodes,
+                [&](NodeId node) { return rig.is_sink(node) && rig.get_pair(node) == pair; });
   std::map<std::vector<MediaVersion>, std::vector<MediaReport>> pages_by_versions;
   for (PlayerMedia& row : list_players()) {
+    if (rig.surfaces[rig.get_surface(row.player).value].pair != pair) continue;
     auto& pages = pages_by_versions[row.status.staged_versions];
     if (pages.empty() || pages.back().players.size() == kPagePlayerCount) {
       pages.emplace_back();
@@ -34,10 +38,9 @@ void MediaTable::send_to_voters() const {
     }
     pages.back().players.push_back(std::move(row));
   }
-  const auto voters = context_.rig.list_nodes(Role::kVoter);
   for (auto& [versions, pages] : pages_by_versions) {
     for (auto& page : pages)
-      context_.multicast_message(voters, std::move(page), Delivery::kDeferred);
+      context_.multicast_message(nodes, std::move(page), Delivery::kDeferred);
   }
 }
 

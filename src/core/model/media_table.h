@@ -18,9 +18,10 @@ class MediaTable {
       : context_(context), rows_(context.rig.get_node_count()) {}
 
   void merge_report(const MediaReport& report);
-  /// Sends the table to the voters, in pages of players with the same `staged_versions`. Only the
-  /// first row of a page carries that list, which has no length limit.
-  void send_to_voters() const;
+  /// Sends the rows of the players of `pair` to those of `nodes` that do not hear these players, in
+  /// pages with the same `staged_versions`. Only the first row of a page carries that list, which
+  /// has no length limit.
+  void send_pages(std::vector<NodeId> nodes, std::size_t pair) const;
 
   /// True once reports have arrived for long enough that an absent player is not running.
   [[nodiscard]] bool is_complete() const;

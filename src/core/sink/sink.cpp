@@ -32,6 +32,7 @@ void Sink::receive_message(const Origin& origin, const Message& message) {
           [&](const MemberUpdate& update) { arbiter_.receive_update(update); },
           [&](const SinkProbe& probe) { context_.send_message(origin.node, probe); },
           [&](const SinkStatus& status) { statuses_.receive_status(origin, status, std::nullopt); },
+          [&](const OutputReport& report) { statuses_.receive_outputs(origin.node, report); },
           [&](const FeedUpdate& update) {
             lost_release_.observe_update(origin.node, update, release);
             log_.receive_update(origin.node, update);
@@ -142,10 +143,10 @@ void Sink::report_to_voters() {
       log_.is_paired && std::exchange(reported_membership_, membership) != membership)
     next_status_time_ = context_.now;
   if (context_.check_interval(next_media_report_time_, kMediaReportInterval))
-    media_table_.send_to_voters();
+    media_table_.send_pages(list_status_receivers(), context_.rig.get_pair(context_.id));
   if (context_.check_interval(next_status_time_, kStatusInterval)) {
-    context_.multicast_message(context_.rig.list_nodes(Role::kVoter),
-                               presenter_.make_output_report(), Delivery::kDeferred);
+    context_.multicast_message(list_status_receivers(), presenter_.make_output_report(),
+                               Delivery::kDeferred);
     send_status();
   }
 }
@@ -177,9 +178,13 @@ SinkStatus Sink::make_status() const {
 void Sink::send_status() {
   auto status = make_status();
   reported_statuses_ = status.surfaces;
+  context_.multicast_message(list_status_receivers(), std::move(status));
+}
+
+std::vector<NodeId> Sink::list_status_receivers() const {
   auto nodes = context_.rig.list_voters_and_sinks();
   std::erase(nodes, context_.id);
-  context_.multicast_message(nodes, std::move(status));
+  return nodes;
 }
 
 ClusterStatus Sink::get_status() const {
@@ -199,6 +204,7 @@ ClusterStatus Sink::get_status() const {
                        .misses = presenter_.get_recent_misses()};
   if (is_presenting())
     status.outputs = presenter_.make_output_report().index_by_surface(context_.rig);
+  status.clock_error = get_clock_error().value_or(Duration());
   if (clock_.is_running()) status.show_frame = presenter_.get_frame_at(context_.now);
   if (arbiter_.get_leader_link().is_leader_reachable()) {
     status.feed_stalled = arbiter_.is_feed_stalled();
@@ -213,12 +219,15 @@ ClusterStatus Sink::get_status() const {
 void Sink::merge_sink_statuses(ClusterStatus& status) const {
   auto statuses = statuses_;
   statuses.set_status({context_.id, context_.incarnation}, make_status());
+  statuses.receive_outputs(context_.id, presenter_.make_output_report());
   statuses.describe_sinks(status);
   const auto& merged = statuses.get_status();
   status.presenting = merged.presenting;
   status.frame_log_failing = merged.frame_log_failing;
   status.cue_log_failing = merged.cue_log_failing;
   status.surfaces = merged.surfaces;
+  if (merged.presenting) status.outputs = statuses.get_outputs();
+  status.release_margin = merged.release_margin;
   status.mute = merged.mute;
   status.misses = merged.misses;
 }

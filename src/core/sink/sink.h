@@ -26,6 +26,10 @@ class Sink final : public Node {
   /// Starts storing released entries, as each tick does. Returns whether work remains.
   bool store_released();
   [[nodiscard]] ClusterStatus get_status() const;
+  /// Zero on the source of the show time; unset without that time.
+  [[nodiscard]] std::optional<Duration> get_clock_error() const {
+    return clock_.is_running() ? std::optional(clock_.get_error()) : std::nullopt;
+  }
   [[nodiscard]] std::vector<CueMiss> take_new_misses() { return presenter_.take_new_misses(); }
   /// True if the log has the complete entries up to the release.
   [[nodiscard]] bool can_supply_release() const;
@@ -44,6 +48,7 @@ class Sink final : public Node {
   void report_to_voters();
   [[nodiscard]] SinkStatus make_status() const;
   void send_status();
+  [[nodiscard]] std::vector<NodeId> list_status_receivers() const;
   void merge_sink_statuses(ClusterStatus& status) const;
 
   NodeContext& context_;

@@ -61,8 +61,6 @@ void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& lo
   FrameLogWriter frame_log(node.data_directory, config.frame_log_budget_bytes);
   SlewedTimeRecorder recorder(frame_log);
   Sink sink(loop.get_context(), disk, recorder);
-  // The sink's clock defines the show time.
-  loop.get_maintenance().set_clock_error(Duration());
 
   ControlHub hub(config.rig, node.id, {.on_input = loop.make_waker()});
   const HttpServer http(hub, make_http_options(config, node));
@@ -73,6 +71,7 @@ void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& lo
     for (const auto& [id, verb, player, arrival] : input.sink_commands)
       sink.submit_command(id, verb, player, arrival);
     sink.poll();
+    loop.get_maintenance().set_clock_error(sink.get_clock_error());
     if (disk.has_read_timed_out()) {
       if (sink.is_presenting() && sink.can_supply_release()) {
         disk.replace_unread_log();

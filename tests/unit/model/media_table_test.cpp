@@ -23,7 +23,7 @@ TEST_F(MediaTableTest, SendsEachListOfVersionsOncePerPage) {
     if (player == players[7]) status.staged_versions.clear();
     table.merge_report({{{player, status}}});
   }
-  table.send_to_voters();
+  table.send_pages(rig.list_nodes(Role::kVoter), 0);
 
   MediaTable voter_table(context);
   std::size_t sent_version_count = 0;
