@@ -103,12 +103,20 @@ std::vector<Alarm> list_pair_alarms(const ClusterStatus& status, NodeId node, co
       fmt::format("{} has no report from", rig.get_node_name(node)),
       "A pair's surfaces have a picture while either sink presents. Check the process and its "
       "network link, or run `cuelock replace`.");
+  // A leader keeps a silent member only if it cannot continue without that one.
+  const auto silent_members = join_sink_names(
+      status, rig, [](const SinkHealth& health) { return health.member && !health.reachable; });
   add_alarm(
       "sink_excluded",
       [](const SinkHealth& health) { return health.reachable && !health.is_working(); },
       "Running, but not presenting:",
-      "A sink rejoins by itself once it has the show time and the cue log, and a majority of the "
-      "voters runs. If this persists, check its network link and its host's load.");
+      status.leader && !silent_members.empty()
+          ? fmt::format("The cluster waits for {}, which may still be presenting. Start that, or "
+                        "make sure that it is off and run `cuelock recover --force`.",
+                        silent_members)
+          : "A sink rejoins by itself once it has the show time and the cue log, and a majority of "
+            "the "
+            "voters runs. If this persists, check its network link and its host's load.");
   // The surface alarms cover a surface that no sink presents.
   const SurfaceSet on_air = get_surfaces_on_air(status) - status.out_of_service;
   for (const SinkHealth& health : status.sinks) {

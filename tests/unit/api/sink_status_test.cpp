@@ -58,6 +58,13 @@ TEST_F(SinkStatusTest, ExcludedSinkEndsRedundancy) {
   EXPECT_THAT(get_alarms(), ElementsAre(FieldsAre("sink_excluded", HasSubstr(": sink."))));
 }
 
+TEST_F(SinkStatusTest, SinkThatWaitsForASilentMemberAdvisesRecovery) {
+  status_.sinks[0].member = false;
+  status_.sinks[1].reachable = false;
+  EXPECT_THAT(get_alarms().back(),
+              FieldsAre("sink_excluded", testing::ContainsRegex("for sink-1.*recover --force")));
+}
+
 TEST_F(SinkStatusTest, SurfaceThatOnlyOneSinkPresentsEndsRedundancy) {
   status_.sinks[1].presented_surfaces.erase(SurfaceId(7));
   EXPECT_FALSE(is_redundant());
