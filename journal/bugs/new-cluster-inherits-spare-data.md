@@ -10,6 +10,6 @@ spare kept `data/spare-1/sink.1`. When it started, the healthy sink became idle 
 
 **Cost.** One file read per such directory. If the new cluster later moves that node to that spare with the same generation, the spare
 exits with status 2 and names the directory, as in 0.1.0. Moving it aside was rejected, because a wrong `cluster.toml` would then
-displace real data. Preflight [does not report it](preflight-passes-spare-with-foreign-data.md).
+displace real data. Preflight [reports it](preflight-passes-spare-with-foreign-data.md).
 
 **Test.** `Replacements.DataDirectoryOfAnotherClusterProvesNothing`.

@@ -128,6 +128,15 @@ std::filesystem::path get_generation_directory(const ClusterConfig& config,
   return node.data_directory;
 }
 
+std::vector<std::string> list_foreign_directories(const ClusterConfig& config,
+                                                  const NodeConfig& endpoint) {
+  std::vector<std::string> directories;
+  for (const auto& path : list_readable_entries(endpoint.data_directory)) {
+    if (has_other_cluster_id(config, path)) directories.push_back(path);
+  }
+  return directories;
+}
+
 void apply_host_table(ClusterConfig& config, const HostTable& hosts) {
   const auto endpoints = list_endpoints(config);
   for (const auto& [id, node] : std::exchange(config.replaced_nodes, {})) {

@@ -27,6 +27,10 @@ namespace cuelock {
                                                              const NodeConfig& endpoint,
                                                              const HostAssignment& assignment);
 
+/// The directories NAME.N of `endpoint` that another cluster wrote. No node starts in them.
+[[nodiscard]] std::vector<std::string> list_foreign_directories(const ClusterConfig& config,
+                                                                const NodeConfig& endpoint);
+
 /// Sets `config.hosts`, and gives each node the address and the directories of its endpoint.
 void apply_host_table(ClusterConfig& config, const HostTable& hosts);
 

@@ -193,6 +193,7 @@ HostInspection inspect_host(const LocalEndpoint& endpoint, const HostTable& host
   if (endpoint.settings.http_port != 0) {
     inspection.token_hash = hash_tokens(endpoint.config);
     inspect_disk(endpoint.settings.data_directory, inspection);
+    inspection.foreign_directories = list_foreign_directories(endpoint.config, endpoint.settings);
   }
   if (!endpoint.settings.media_directory.empty()) {
     inspection.media_error = describe_access_error(endpoint.settings.media_directory, W_OK);

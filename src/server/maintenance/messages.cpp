@@ -28,7 +28,7 @@ BOOST_DESCRIBE_STRUCT(HostInspection, (),
                        has_real_time_priority, receive_buffer_bytes, send_buffer_bytes,
                        max_neighbour_count, clock_error_us, links, disk_error, median_sync_us,
                        free_disk_bytes, media_versions, media_error, exposed_secrets,
-                       loses_markers_at_logout, input_errors))
+                       loses_markers_at_logout, input_errors, foreign_directories))
 BOOST_DESCRIBE_STRUCT(TlsInspection, (), (error, certificate_chain))
 // NOLINTEND(readability-identifier-naming)
 

@@ -108,6 +108,7 @@ struct HostInspection {
   bool loses_markers_at_logout = false;
   /// One for each MSC or timecode input that cannot receive.
   std::vector<std::string> input_errors;
+  std::vector<std::string> foreign_directories;
 };
 
 /// What a voter or a sink that started on this endpoint now would serve.

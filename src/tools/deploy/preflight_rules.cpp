@@ -207,6 +207,10 @@ struct HostRules {
   }
 
   void evaluate_storage(const HostInspection& inspection) const {
+    for (const std::string& path : inspection.foreign_directories) {
+      add_finding(kHosts, fmt::format("has data of another cluster in {}", path),
+                  "Remove that directory. A node that is moved there would not start.");
+    }
     if (!inspection.disk_error.empty()) {
       add_finding(kDiskSpace, "cannot write: " + inspection.disk_error,
                   "Free space, and let the node's user write to its data directory.");

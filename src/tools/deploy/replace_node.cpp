@@ -69,6 +69,10 @@ Result<> check_successor(const ClusterConfig& config, NodeId node, NodeId endpoi
                       config.get_node(node).name, get_endpoint(config, endpoint).name, problem);
   };
   if (!inspection.disk_error.empty()) return refuse("cannot write: " + inspection.disk_error);
+  for (const std::filesystem::path path : inspection.foreign_directories) {
+    if (path.stem() == config.get_node(node).name)
+      return refuse("has data of another cluster in " + path.string());
+  }
   // An answer on either network suffices.
   std::map<std::string, std::int64_t> answer_counts;
   for (const LinkMeasurement& link : inspection.links)

@@ -196,16 +196,16 @@ def test_spare_does_not_take_a_voter_that_the_log_never_moved(cluster):
     assert_bug_absent(not is_idle("voter-0"), "the spare has replaced voter-0")
 
 
-@expect_known_bug("preflight-passes-spare-with-foreign-data")
 def test_preflight_names_a_spares_directory_of_another_cluster(cluster):
     directory = cluster.directory / "data/spare-0/sink.1"
     directory.mkdir(parents=True)
     (directory / "identity").write_text("0123456789abcdef\nversion = 1\ncluster_id = other\n")
     start_nodes(cluster, [*cluster.nodes, *cluster.spares])
     wait_for_maintenance_port(cluster, "spare-0")
-    report = run_unchecked(cluster.directory, "preflight").stdout
-    assert "Preflight" in report
-    assert_bug_absent(directory.name in report, "preflight does not name the directory")
+    checks = json.loads(run_unchecked(cluster.directory, "preflight", "--json").stdout)["checks"]
+    (finding,) = next(check["findings"] for check in checks if check["name"] == "hosts")
+    assert (finding["severity"], finding["subject"]) == ("failure", "spare-0")
+    assert finding["problem"].endswith(str(directory))
 
 
 @pytest.mark.parametrize("name, command", [("versions", "media list"), ("data/voter-0", "nodes")])

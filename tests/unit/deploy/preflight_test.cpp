@@ -84,6 +84,7 @@ TEST_F(Preflight, EachDefectOfAHostHasOneFinding) {
       {kSyncTime, [](auto& host) { host.median_sync_us = 8001; }},
       {kDiskSpace, [](auto& host) { host.free_disk_bytes = 999 * kMegabyte; }},
       {kDiskSpace, [](auto& host) { host.disk_error = "Read-only file system"; }},
+      {kHosts, [](auto& host) { host.foreign_directories = {"data/spare-0/sink.1"}; }},
       {kMedia, [](auto& host) { host.media_versions.clear(); }}};
   for (const auto& [expected, add_defect] : cases) {
     add_defect(*(inspections_[kOnAir.value] = inspections_[0]));
