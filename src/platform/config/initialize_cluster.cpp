@@ -54,18 +54,20 @@ Result<> validate_options(const InitOptions& options) {
   if (!is_valid_voter_count(options.voter_count)) {
     return make_error("--voters is {}; it must be 1, 3 or 5", options.voter_count);
   }
-  if (!is_valid_sink_count(options.sink_count)) {
-    return make_error("--sinks is {}; it must be 1, or an even number up to {}", options.sink_count,
-                      kMaxSinkCount);
+  if (auto result = check_range("--surfaces", options.surface_count, 1, kMaxSurfaceCount); !result)
+    return result;
+  if (!is_valid_sink_count(options.get_sink_count())) {
+    return make_error("--sinks is {}; it must be 1, or an even number up to {}",
+                      options.get_sink_count(), kMaxSinkCount);
   }
-  if (options.sink_count / 2 > std::max<std::size_t>(options.surface_count, 1)) {
+  if (options.get_sink_count() / 2 > options.surface_count) {
     return make_error("--sinks is {} and --surfaces is {}; each pair of sinks needs a surface",
-                      options.sink_count, options.surface_count);
+                      options.get_sink_count(), options.surface_count);
   }
   for (const Result<>& result :
-       {check_range("--surfaces", options.surface_count, 1, kMaxSurfaceCount),
-        validate_surface_names(options.surface_names),
-        check_range("--racks", options.rack_count, options.sink_count > 1 ? 2 : 1, kMaxRackCount),
+       {validate_surface_names(options.surface_names),
+        check_range("--racks", options.rack_count, options.get_sink_count() > 1 ? 2 : 1,
+                    kMaxRackCount),
         check_range("--spares", options.spare_count, 0, kMaxSpareCount),
         check_range("--networks", options.network_count, 1, kMaxNetworkCount),
         check_range("--assets", options.asset_count, 1, kMaxAssetCount),
@@ -117,7 +119,7 @@ ClusterConfig make_local_config(const InitOptions& options) {
                        .split_player_cores = true};
   Rig& rig = config.rig;
   rig.voter_count = options.voter_count;
-  rig.sink_count = options.sink_count;
+  rig.sink_count = options.get_sink_count();
   rig.frame_rate = options.frame_rate;
   rig.render_window = 1us * options.render_window_us;
   rig.lead_frames = options.lead_frames.value_or(get_default_lead_frames(options.frame_rate));

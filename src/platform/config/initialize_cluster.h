@@ -14,13 +14,17 @@ namespace cuelock {
 /// Every sample asset has at least this many frames.
 inline constexpr std::int64_t kMinSampleFrameCount = 600;
 
+/// `packaging/cuelock-trial` repeats this number.
+inline constexpr std::size_t kMaxDefaultPairSurfaceCount = 48;
+
 /// The options of `cuelock init`.
 struct InitOptions {
   std::size_t surface_count = 48;
   /// Empty for "surface-0" and up, or `surface_count` names.
   std::vector<std::string> surface_names;
   std::size_t voter_count = kMaxVoterCount;
-  std::size_t sink_count = 1;
+  /// By default one pair per kMaxDefaultPairSurfaceCount surfaces.
+  std::optional<std::size_t> sink_count;
   std::size_t rack_count = 3;
   FrameRate frame_rate;
   std::size_t asset_count = 16;
@@ -40,6 +44,10 @@ struct InitOptions {
   std::vector<SurfaceGroup> surface_groups;
   /// Polled by several threads while the media is written. A result of true fails the call.
   std::function<bool()> is_interrupted;
+
+  [[nodiscard]] std::size_t get_sink_count() const {
+    return sink_count.value_or(2 * (((surface_count - 1) / kMaxDefaultPairSurfaceCount) + 1));
+  }
 };
 
 [[nodiscard]] std::string generate_cluster_id();

@@ -43,9 +43,9 @@ Result<ExitStatus> run_init(InitArguments arguments) {
   const auto config = initialize_cluster(arguments.directory, arguments.options);
   if (!config) return tl::unexpected(config.error());
   const Rig& rig = config->rig;
-  fmt::print("Created a cluster in {} (surfaces: {}, voters: {}, assets: {}, {} fps).\n",
-             config->directory.string(), rig.surfaces.size(), rig.voter_count, rig.assets.size(),
-             format_frame_rate(rig.frame_rate));
+  fmt::print("Created a cluster in {} (surfaces: {}, voters: {}, sinks: {}, assets: {}, {} fps).\n",
+             config->directory.string(), rig.surfaces.size(), rig.voter_count, rig.sink_count,
+             rig.assets.size(), format_frame_rate(rig.frame_rate));
   fmt::print("Start it with: cuelock up {}\n", arguments.directory.string());
   return ExitStatus::kSuccess;
 }
@@ -67,8 +67,9 @@ void add_init_command(CLI::App& program) {
                   "A count or comma-separated names; each has two players")
       ->capture_default_str();
   command.add_option("--voters", options.voter_count, "Voters: 1, 3 or 5")->capture_default_str();
-  command.add_option("--sinks", options.sink_count, "Sinks: 1, or an even number for pairs")
-      ->capture_default_str();
+  command.add_option("--sinks", options.sink_count,
+                     fmt::format("1, or an even number for pairs; default: a pair per {} surfaces",
+                                 kMaxDefaultPairSurfaceCount));
   command.add_option("--racks", options.rack_count, "Racks among which the nodes are divided")
       ->capture_default_str();
   command

@@ -11,8 +11,8 @@ from harness.cluster import BINARY, run_cuelock
 BURST_SIZE = 20
 
 
-def run_scenario(directory, scenario, *options):
-    sizes = ["--surfaces", 2, "--voters", 3, "--burst-size", BURST_SIZE]
+def run_scenario(directory, scenario, *options, sink_options=("--sinks", 1)):
+    sizes = ["--surfaces", 2, "--voters", 3, "--burst-size", BURST_SIZE, *sink_options]
     process = run_cuelock("bench", scenario, "--json", "--keep", directory, *sizes, *options)
     return json.loads(process.stdout)["scenarios"][scenario]
 
@@ -56,7 +56,8 @@ def test_scenario_measures_every_cue(cluster_directory, scenario, trial_count, c
 )
 def test_load_scenario_reports_the_cue_path(cluster_directory, scenario, cue_count):
     options = ["--bursts", 3, "--rate", 50, "--duration", 1]
-    figures = run_scenario(cluster_directory, scenario, *options)
+    sink_options = ("--sinks", 1) if scenario == "slow_surface" else ()
+    figures = run_scenario(cluster_directory, scenario, *options, sink_options=sink_options)
     assert figures["cues"] == cue_count
     assert figures["ran_per_s"] > 0
     assert figures["sink_in"] > 1 and figures["sink_out"] > 0
@@ -68,7 +69,7 @@ def test_load_scenario_reports_the_cue_path(cluster_directory, scenario, cue_cou
 def test_phases_are_ordered_despite_clock_offsets(cluster_directory):
     options = ["--surfaces", 2, "--bursts", 20, "--clock-offsets", "--keep", cluster_directory]
     output = run_cuelock("bench", "single_cue", "--phases", *options).stdout
-    phases = ["Stamped", "Committed", "Released", "Acknowledged"]
+    phases = ["Stamped", "Committed", "Latched", "Acknowledged"]
     medians = [float(re.search(rf"^{phase} +(\S+)", output, re.MULTILINE)[1]) for phase in phases]
     # Each node's estimate of the show time has an error.
     assert all(earlier < later + 1 for earlier, later in zip([0, *medians], medians)), output

@@ -14,14 +14,14 @@ from harness.waiting import wait_until
 
 STOP = {"type": "stop", "surfaces": ["surface-0"], "layer": 0}
 PLAY = STOP | {"type": "play", "asset": "asset-0"}
-# Five voters, the sink and two players for each of two surfaces.
-NODE_COUNT = 10
+# Five voters, two sinks and two players for each of two surfaces.
+NODE_COUNT = 11
 
 
 @pytest.fixture
 def cluster(cluster_directory, monkeypatch):
     monkeypatch.setenv("CUELOCK_CLUSTER", str(cluster_directory))
-    return Cluster(cluster_directory, surface_count=2)
+    return Cluster(cluster_directory, surface_count=2, sink_count=None)
 
 
 @contextmanager
@@ -133,7 +133,7 @@ def test_first_show_warns_of_inactive_media_and_muted_outputs(cluster, tmp_path,
     assert '600  "Logo"' in run_cuelock("media", "list", *remote).stdout
     run_cuelock("show", "import", "Tonight.csv", "--output", "tonight.toml", *remote)
     with run_cluster(cluster):
-        assert "10 of 10 nodes are already running" in run_cuelock("up", expected_status=1).stderr
+        assert "11 of 11 nodes are already running" in run_cuelock("up", expected_status=1).stderr
         assert "show import" in run_cuelock("show", "load", "Tonight.csv", expected_status=2).stderr
         message = run_cuelock("show", "load", "tonight.toml", *remote, expected_status=2).stderr
         assert "voter-0: tonight.toml:" in message and "Copy remote/versions" in message
@@ -162,7 +162,7 @@ def test_up_starts_only_the_units_of_a_generated_directory(cluster_directory, tm
     )
     (cluster_directory / "units").write_text("cuelock@floor-a.service\n")
     with start_cuelock(tmp_path, "up", cluster_directory) as process:
-        assert process.stdout.readline().startswith("Started 1 of 6 nodes")
+        assert process.stdout.readline().startswith("Started 1 of 7 nodes")
     result = run_cuelock("status", cluster_directory, "--wait", "redundant", expected_status=1)
     assert "never redundant" in result.stderr
 

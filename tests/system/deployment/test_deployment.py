@@ -22,6 +22,7 @@ from harness.stall_probe import create_probe
 from harness.waiting import wait_until
 
 OPERATOR_ADDRESS = "192.0.2.2"
+SINK_HOSTS = ["router-1", "router-2"]
 BURST_CUE_COUNT = 50
 BURST_INTERVAL_S = 0.1
 CREATE_CLIPS_SCRIPT = """mkdir /var/tmp/clips
@@ -110,9 +111,9 @@ def install_rig(machines):
         machine.run_script("".join(list_blocks("Install each host")), HOST=name)
 
     with ThreadPoolExecutor(2) as executor:
-        list(executor.map(install_host, machines.keys() - {"operator", "router"}))
-    # The recording starts here, when the machines no longer compete for cores to install.
-    install_host("router")
+        list(executor.map(install_host, machines.keys() - {"operator", *SINK_HOSTS}))
+        # The recording starts here, when the machines no longer compete for cores to install.
+        list(executor.map(install_host, SINK_HOSTS))
 
 
 def load_own_show(machines):

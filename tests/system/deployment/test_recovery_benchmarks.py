@@ -15,6 +15,7 @@ MIN_MEDIA_BYTES = 16 * 600 * 4096
 
 def make_command(directory, scenario, *options):
     sizes = ["--surfaces", SURFACE_COUNT, "--voters", 3, "--bursts", 8, "--burst-size", 20]
+    sizes += ["--sinks", 1]
     return list(
         map(str, [BINARY, "bench", scenario, "--json", "--keep", directory, *sizes, *options])
     )

@@ -180,7 +180,7 @@ def test_trial_rig_is_measured_from_a_machine_with_another_clock(cluster_directo
     assert figures["cues"] == 100 and figures["clock_error_ms"] > 0
     assert figures["on_time_min_pct"] <= figures["on_time_pct"] <= figures["on_time_max_pct"]
     assert 2 < figures["max_frames"] < 600
-    phases = ["Stamped", "Committed", "Released", "Acknowledged"]
+    phases = ["Stamped", "Committed", "Latched", "Acknowledged"]
     medians = [float(re.search(rf"^{phase} +(\S+)", output, re.MULTILINE)[1]) for phase in phases]
     tolerance_ms = 1 + figures["clock_error_ms"]
     assert all(a < b + tolerance_ms for a, b in zip([0, *medians], medians)), output

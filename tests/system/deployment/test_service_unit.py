@@ -13,7 +13,7 @@ MEDIA_DIRECTORIES = {"surface-0-b": "/srv", "surface-1-a": "/home", "surface-1-b
 INSTALL_SCRIPT = f"""install {BINARY} /usr/local/sbin/cuelock
 cp {REPOSITORY}/packaging/cuelock@.service /usr/lib/systemd/system
 sh {REPOSITORY}/packaging/debian/postinst configure
-runuser -u cuelock -- cuelock init /var/lib/cuelock --voters 1 --surfaces 2 --assets 1
+runuser -u cuelock -- cuelock init /var/lib/cuelock --voters 1 --sinks 1 --surfaces 2 --assets 1
 """
 EMPTY_MEDIA_SCRIPT = """mount -t tmpfs tmpfs $DIRECTORY
 rm -r /var/lib/cuelock/media/$PLAYER

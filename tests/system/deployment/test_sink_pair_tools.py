@@ -125,7 +125,7 @@ def test_earlier_cluster_gains_a_second_sink(
 
 @pytest.mark.parametrize("scenario, trial_count", [("sink_kill", 2), ("rack_isolation", 3)])
 def test_benchmark_fails_each_sink(cluster_directory, scenario, trial_count):
-    figures = run_scenario(cluster_directory, scenario, "--sinks", 2, "--bursts", 1)
+    figures = run_scenario(cluster_directory, scenario, "--bursts", 1, sink_options=())
     assert (figures["trials"], figures["unacked"]) == (trial_count, 0)
     assert figures["exclusions"] - figures["spurious_exclusions"] >= 1
     assert figures["logged_moves"] > 0 and figures["sink1_cpu_pct"] > 0

@@ -27,7 +27,7 @@ def test_spares_replace_the_sink_and_repair_their_media(cluster_directory):
     def get_error(*arguments):
         return run_cuelock(*arguments, "--cluster", cluster_directory, expected_status=1).stderr
 
-    options = ["--surfaces", 1, "--voters", 3, "--assets", 1, "--spares", 2]
+    options = ["--surfaces", 1, "--voters", 3, "--sinks", 1, "--assets", 1, "--spares", 2]
     run_cuelock("init", cluster_directory, *options)
     with (cluster_directory / "cluster.toml").open("a") as file:
         file.write('\n[tls]\ncertificate = "tls.crt"\nkey = "tls.key"\n')

@@ -24,7 +24,7 @@ def machine(cluster_directory):
     with closing(Machine(cluster_directory, "192.0.2.2")) as machine:
         machine.run_script(f"install {BINARY} /usr/local/sbin/cuelock; mkdir -m 1777 /run/lock")
         machine.run_script(
-            f"{AS_USER} cuelock init /var/tmp/cluster --voters 3 --surfaces 1 --assets 1"
+            f"{AS_USER} cuelock init /var/tmp/cluster --voters 3 --sinks 1 --surfaces 1 --assets 1"
         )
         machine.run_script(RUN_SCRIPT, CONDITION="redundant")
         # Two of three voters can elect a leader only if they have their markers.

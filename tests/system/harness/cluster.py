@@ -46,8 +46,9 @@ class Cluster:
     def __init__(
         self, directory, surface_count, voter_count=5, frame_rate="60", spare_count=0, sink_count=1
     ):
+        """A `sink_count` of None selects the default of `cuelock init`."""
         options = ["--surfaces", surface_count, "--voters", voter_count, "--frame-rate", frame_rate]
-        options += ["--sinks", sink_count] if sink_count > 1 else []
+        options += ["--sinks", sink_count] if sink_count else []
         options += self.INIT_OPTIONS
         run_cuelock("init", directory, "--assets", 4, "--spares", spare_count, *options)
         self.directory = directory

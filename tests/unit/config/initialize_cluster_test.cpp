@@ -32,7 +32,7 @@ class InitializeClusterTest : public testing::Test {
 TEST_F(InitializeClusterTest, CreatesTheRequestedRig) {
   options.media_bytes = (2 * 700 * kMediaFrameBytes) + 1;
   const ClusterConfig config = initialize_cluster(directory, options).value();
-  EXPECT_EQ(config.nodes.size(), 8);
+  EXPECT_EQ(config.nodes.size(), 9);
   EXPECT_EQ(config.find_node("surface-1-b"), config.rig.get_player(SurfaceId(1), 1));
   EXPECT_EQ(config.find_node("voter-3"), std::nullopt);
   EXPECT_EQ(config.rig.surfaces.at(1).name, "surface-1");
@@ -61,6 +61,14 @@ TEST_F(InitializeClusterTest, DividesSurfacesAmongPairsAndNodesAmongRacks) {
     if (node.role != Role::kPlayer) continue;
     EXPECT_NE(node.rack, config.get_node(rig.get_partner(node.id)).rack);
   }
+}
+
+TEST(InitOptionsTest, DefaultIsOnePairPerStartedGroupOfSurfaces) {
+  EXPECT_EQ(InitOptions{.surface_count = 1}.get_sink_count(), 2);
+  EXPECT_EQ(InitOptions{.surface_count = kMaxDefaultPairSurfaceCount}.get_sink_count(), 2);
+  EXPECT_EQ(InitOptions{.surface_count = kMaxDefaultPairSurfaceCount + 1}.get_sink_count(), 4);
+  EXPECT_LE(InitOptions{.surface_count = kMaxSurfaceCount}.get_sink_count(), kMaxSinkCount);
+  EXPECT_EQ(InitOptions{.sink_count = 1}.get_sink_count(), 1);
 }
 
 TEST_F(InitializeClusterTest, RefusesSinksThatDoNotFormPairs) {
@@ -96,7 +104,7 @@ TEST_F(InitializeClusterTest, GivesEachNodeOfTheLargestRigItsOwnLoopbackHost) {
   const ClusterConfig config = initialize_cluster(directory, options).value();
   std::set<std::string> hosts;
   for (const NodeConfig& node : config.nodes) hosts.insert(node.host);
-  EXPECT_EQ(hosts.size(), 1028);
+  EXPECT_EQ(hosts.size(), 1027 + options.get_sink_count());
   EXPECT_THAT(hosts, testing::Each(testing::StartsWith("127.")));
 }
 

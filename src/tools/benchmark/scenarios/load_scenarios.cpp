@@ -95,12 +95,25 @@ class LoadMeasurement {
                                          std::bind_front(&LoadMeasurement::observe_request, this));
     result.add_figures(list_cue_figures(result));
     result.add_figures(list_rig_figures(result));
-    for (const auto& [sink, counters] : end_.sinks)
-      result.add_figures(list_sink_figures(sink, counters, !result.usage));
+    add_sink_figures(result);
     return result;
   }
 
  private:
+  /// "sink_in" is the maximum of "sink0_in" and up, which only a rig with pairs reports.
+  void add_sink_figures(BenchmarkResult& result) const {
+    std::map<std::string, std::string> maxima;
+    for (const auto& [sink, counters] : end_.sinks) {
+      for (const auto& [key, value] : list_sink_figures(sink, counters, !result.usage)) {
+        if (rig_.has_sink_pairs())
+          result.add_figures({{fmt::format("sink{}_{}", rig_.get_sink_index(sink), key), value}});
+        auto& maximum = maxima.try_emplace(key, value).first->second;
+        if (std::stod(value) > std::stod(maximum)) maximum = value;
+      }
+    }
+    for (const auto& [key, value] : maxima) result.add_figures({{"sink_" + key, value}});
+  }
+
   void observe_tick(const ClosedTick& tick) {
     release_index_ = tick.release_index;
     const bool is_measured = tick.tick > start_.frame;
@@ -155,22 +168,19 @@ class LoadMeasurement {
     if (!start_.sinks.contains(sink) || start_.sinks.at(sink).sent_count > end.sent_count)
       return {};
     const SinkCounters& start = start_.sinks.at(sink);
-    const auto prefix =
-        rig_.has_sink_pairs() ? fmt::format("sink{}", rig_.get_sink_index(sink)) : "sink";
     const auto tick_count = std::max<std::int64_t>(end_.frame - start_.frame, 1);
     const auto surface_tick_count = static_cast<double>(
         tick_count * std::ssize(rig_.get_pair_surfaces(rig_.get_pair(sink)).to_vector()));
     std::vector figures{
-        make_decimal_figure(prefix + "_in",
-                            (end.received_count - start.received_count) / surface_tick_count, 2),
-        make_decimal_figure(prefix + "_out",
-                            (end.sent_count - start.sent_count) / surface_tick_count, 2)};
+        make_decimal_figure("in", (end.received_count - start.received_count) / surface_tick_count,
+                            2),
+        make_decimal_figure("out", (end.sent_count - start.sent_count) / surface_tick_count, 2)};
     const FractionalSeconds duration = tick_count * rig_.frame_rate.get_period();
     figures.push_back(make_decimal_figure(
-        prefix + "_packets_per_s", (end.packet_count - start.packet_count) / duration.count(), 0));
+        "packets_per_s", (end.packet_count - start.packet_count) / duration.count(), 0));
     if (includes_cpu) {
       figures.push_back(make_decimal_figure(
-          prefix + "_cpu_pct", 100 * (end.cpu_seconds - start.cpu_seconds) / duration.count(), 1));
+          "cpu_pct", 100 * (end.cpu_seconds - start.cpu_seconds) / duration.count(), 1));
     }
     return figures;
   }

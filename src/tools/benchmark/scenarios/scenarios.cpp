@@ -292,7 +292,7 @@ Result<std::vector<Scenario>> select_scenarios(const std::vector<std::string>& n
     for (const auto& [option, count, minimum] :
          {std::tuple{"--surfaces", options.cluster.surface_count, scenario.min_surface_count},
           std::tuple{"--voters", options.cluster.voter_count, scenario.min_voter_count},
-          std::tuple{"--sinks", options.cluster.sink_count, scenario.min_sink_count},
+          std::tuple{"--sinks", options.cluster.get_sink_count(), scenario.min_sink_count},
           std::tuple{"--consoles", options.console_count, scenario.min_console_count}}) {
       if (count >= minimum) continue;
       return make_error("{} is {}; scenario {} needs at least {}", option, count, scenario.name,
