@@ -10,6 +10,7 @@
 #include <linux/if_tun.h>
 #include <net/if.h>
 #include <netinet/ip.h>
+#include <poll.h>
 #include <pthread.h>
 #include <sys/ioctl.h>
 
@@ -23,6 +24,7 @@
 #include <numeric>
 #include <optional>
 #include <random>
+#include <span>
 #include <thread>
 
 #include "system/files.h"
@@ -44,6 +46,9 @@ constexpr int kEmulatorPriority = 50;
 constexpr std::size_t kHostCount = std::size_t{1} << 24U;
 /// The only bit in which the two addresses of a host differ.
 constexpr std::uint32_t kNetworkBit = 1U << 16U;
+/// A busy thread sleeps for this fraction of the delay. A wake-up per packet would take a third of
+/// the cores for a rig of 128 surfaces.
+constexpr std::int64_t kDelayPerBatchInterval = 10;
 constexpr Duration kLatenessResolution = 10us;
 constexpr std::size_t kLatenessBucketCount = 1s / kLatenessResolution;
 
@@ -93,7 +98,8 @@ class NetworkEmulator {
       ifreq request{};
       device.copy(request.ifr_name, IFNAMSIZ - 1);
       request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_MULTI_QUEUE;
-      const int descriptor = descriptors_.emplace_back(open_file("/dev/net/tun", O_RDWR)).get();
+      const int descriptor =
+          descriptors_.emplace_back(open_file("/dev/net/tun", O_RDWR | O_NONBLOCK)).get();
       check_system_call(::ioctl(descriptor, TUNSETIFF, &request), "TUNSETIFF");
       std::thread([this, descriptor] { read_packets(descriptor); }).detach();
       std::thread([this, descriptor, &schedule] { write_packets(descriptor, schedule); }).detach();
@@ -126,14 +132,30 @@ class NetworkEmulator {
     return std::nullopt;
   }
 
+  [[nodiscard]] Duration get_batch_interval() const {
+    return Duration(model_.delay_us * 1us) / kDelayPerBatchInterval;
+  }
+
+  [[nodiscard]] ssize_t read_packet(int descriptor, std::span<char> buffer) const {
+    for (bool has_slept = false;; has_slept = true) {
+      const auto size = ::read(descriptor, buffer.data(), buffer.size());
+      if (size >= 0 || errno != EAGAIN) return check_system_call(size, "read");
+      if (has_slept) {
+        pollfd request{descriptor, POLLIN};
+        check_system_call(TEMP_FAILURE_RETRY(::poll(&request, 1, -1)), "poll");
+      } else {
+        std::this_thread::sleep_for(get_batch_interval());
+      }
+    }
+  }
+
   [[noreturn]] void read_packets(int descriptor) {
     std::mt19937_64 generator(std::random_device{}());
     std::exponential_distribution<double> jitter_factor;
     std::bernoulli_distribution is_lost(model_.loss_percent / 100);
     std::map<std::pair<in_addr_t, in_addr_t>, Clock::time_point> arrival_times;
     for (std::array<char, kMaxPacketBytes> buffer{};;) {
-      const auto size = check_system_call(
-          TEMP_FAILURE_RETRY(::read(descriptor, buffer.data(), buffer.size())), "read");
+      const auto size = read_packet(descriptor, buffer);
       if (size < static_cast<ssize_t>(sizeof(iphdr))) continue;
       Packet packet{std::string(buffer.data(), size)};
       const auto header = packet.read_header();
@@ -163,7 +185,7 @@ class NetworkEmulator {
       }
       const auto due_time = packets.begin()->first;
       if (due_time > Clock::now()) {
-        condition.wait_until(lock, due_time);
+        condition.wait_until(lock, std::max(due_time, Clock::now() + get_batch_interval()));
         continue;
       }
       auto entry = packets.extract(packets.begin());
