@@ -71,8 +71,14 @@ void Cluster::poll_host(Host& host) {
       for (auto* observer : observers_) observer->observe_event(host.get_id(), name);
     }
   }
-  for (const auto& outgoing : messages) {
-    if (host.is_running()) send_message(host, outgoing);
+  if (auto& queues = network_.get_queues(); queues.uses_bundles()) {
+    for (const auto& [outgoing, transmission] : queues.plan_bundles(messages)) {
+      if (host.is_running()) send_message(host, outgoing, transmission);
+    }
+  } else {
+    for (const auto& outgoing : messages) {
+      if (host.is_running()) send_message(host, outgoing);
+    }
   }
   for (const auto& answer : replies) {
     if (host.is_running()) deliver_reply(answer, addresses_old_sink);
@@ -140,15 +146,15 @@ void Cluster::return_probe(NodeId source, const OutgoingMessage& probe) {
   }
 }
 
-void Cluster::send_message(Host& sender, const OutgoingMessage& outgoing) {
+void Cluster::send_message(Host& sender, const OutgoingMessage& outgoing,
+                           std::optional<Transmission> transmission) {
   const auto& [destination, message, delivery] = outgoing;
   const auto source = sender.get_id();
   CUELOCK_INVARIANT(destination != source && rig_.has_node(destination));
   auto& queues = network_.get_queues();
-  std::optional<Transmission> transmission;
   std::optional departure = get_time();
   if (queues.get_packet_cost() > Duration()) {
-    transmission = queues.measure_message(message);
+    if (!transmission) transmission = queues.measure_message(message);
     departure = network_.pass_queue(source, destination, Direction::kSent, *transmission);
   }
   Network::ArrivalTimes arrivals;

@@ -91,7 +91,8 @@ class Cluster {
   void poll_host(Host& host);
   void record_tick(NodeId sink, ClosedTick tick);
   void show_tick(const DisplayedTick& displayed);
-  void send_message(Host& sender, const OutgoingMessage& outgoing);
+  void send_message(Host& sender, const OutgoingMessage& outgoing,
+                    std::optional<Transmission> transmission = {});
   /// The first datagram reaches the destination's queue at `arrival`.
   void deliver_message(const Host& sender, const OutgoingMessage& outgoing, GlobalTime arrival,
                        const std::optional<Transmission>& transmission);

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "model/message.h"
+#include "model/node.h"
 #include "sim/environment/scheduler.h"
 
 namespace cuelock::sim {
@@ -38,8 +38,15 @@ class HostQueues {
   void set_packet_cost(Duration packet_cost) { packet_cost_ = packet_cost; }
   [[nodiscard]] Duration get_packet_cost() const { return packet_cost_; }
 
+  void set_bundling(bool uses_bundles) { uses_bundles_ = uses_bundles; }
+  [[nodiscard]] bool uses_bundles() const { return uses_bundles_ && packet_cost_ > Duration(); }
+
   /// Encodes `message`, once for consecutive calls of a multicast.
   [[nodiscard]] Transmission measure_message(const std::shared_ptr<const Message>& message);
+  /// The messages of one step in the order in which the daemon sends them. The first message of a
+  /// bundle has all of its datagrams.
+  [[nodiscard]] std::vector<std::pair<OutgoingMessage, Transmission>> plan_bundles(
+      std::vector<OutgoingMessage> messages);
   /// Returns when `node` starts on the first datagram, or nothing if its queue is full.
   [[nodiscard]] std::optional<GlobalTime> enqueue_datagrams(NodeId node, Direction direction,
                                                             const Transmission& transmission);
@@ -54,6 +61,7 @@ class HostQueues {
   const Scheduler& scheduler_;
   const Rig& rig_;
   Duration packet_cost_{};
+  bool uses_bundles_ = false;
   std::vector<GlobalTime> idle_times_;
   std::vector<DatagramCounts> counts_;
   std::shared_ptr<const Message> measured_message_;

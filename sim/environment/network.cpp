@@ -48,6 +48,7 @@ void Network::add_two_way_fault(const NodeList& left, const NodeList& right, con
 void Network::set_profile(const NetworkProfile& profile) {
   profile_ = profile;
   queues_.set_packet_cost(profile.packet_cost);
+  queues_.set_bundling(profile.uses_bundles);
 }
 
 std::optional<GlobalTime> Network::pass_queue(NodeId source, NodeId destination,

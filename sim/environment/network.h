@@ -45,6 +45,8 @@ struct NetworkProfile {
   /// See HostQueues.
   Duration packet_cost;
   Duration sync_duration;
+  /// Otherwise a burst takes more datagrams than the daemon would send.
+  bool uses_bundles = false;
 };
 
 /// As measured between separate virtual machines.
