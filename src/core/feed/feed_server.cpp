@@ -1,6 +1,6 @@
 #include "feed/feed_server.h"
 
-#include "feed/feed_publisher.h"
+#include "feed/player_feed.h"
 
 namespace cuelock {
 namespace {
@@ -91,7 +91,11 @@ void FeedServer::serve_fetch(NodeId requester, const FetchRequest& request, LogP
         make_projected_update(projector, context_.rig.get_surface(player), target, release));
     reserved_until += kEntryInterval * (projector.get_last().index - after);
   } else {
-    send_entries(context_, {&requester, 1}, log_, after, target, release);
+    auto batch = log_.copy_batch(after, target.index);
+    for (auto& slice : batch) {
+      const bool continued = &slice != &batch.back();
+      context_.send_message(requester, FeedUpdate{std::move(slice), target, release, continued});
+    }
   }
   reserved_until += kMessageInterval * (std::ssize(context_.outbox) - previous_count);
 }

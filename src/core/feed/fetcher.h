@@ -22,6 +22,8 @@ class Fetcher {
   /// that every up-to-date log has.
   void poll(LogPosition release, bool forced = false);
 
+  [[nodiscard]] bool is_behind() const { return log_.get_last_position() < target_; }
+
   /// Asks the next fallback source once. Its answer carries its release.
   void query_fallback_source(LogPosition release);
   void set_recovery_forced(bool is_forced) { recovery_forced_ = is_forced; }

@@ -354,6 +354,8 @@ enum class ReportRequest : std::uint8_t {
   kHold,  ///< A report once it holds the entries, at the latest at their hold deadline.
   kNone,
   kImmediate,
+  /// As kHold, unless the sink has set `defers_holds`.
+  kStandbyHold,
 };
 
 /// Entries, or with an empty slice an announcement of `target` and `release`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "feed/player_feed.h"
 #include "model/media_table.h"
 #include "player/compositor.h"
 
@@ -83,7 +84,7 @@ void Player::handle_update(const Origin& origin, const FeedUpdate& update) {
     link->update_times = {*update.sent_at, origin.arrival};
     pacer_.set_holds_deferred(update.defers_holds);
   }
-  if (update.report_request != ReportRequest::kNone) is_hold_awaited_ = true;
+  if (pacer_.awaits_hold(update.report_request)) is_hold_awaited_ = true;
   if (update.report_request == ReportRequest::kImmediate) next_report_time_ = context_.now;
 }
 
@@ -121,6 +122,10 @@ void Player::poll() {
 }
 
 void Player::check_overdue_release(ShowFrame frame) {
+  // All players of a large rig would ask the voters after each missed cutoff. A sink that reaches
+  // this player repairs a missing release by itself.
+  const auto is_heard = [&](const SinkLink& link) { return link.message_frame + 1 >= frame; };
+  if (is_fed_by_sinks(context_.rig) && std::ranges::any_of(links_, is_heard)) return;
   // Usually the cue missed its cutoff, but the sink's announcement may be what is missing.
   if (std::ranges::any_of(timeline_.get_unreleased(), [&](const TimedRequest& request) {
         return request.key.frame <= frame;

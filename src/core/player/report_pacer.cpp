@@ -1,5 +1,6 @@
 #include "player/report_pacer.h"
 
+#include "feed/player_feed.h"
 #include "model/hold_rule.h"
 
 namespace cuelock {
@@ -22,6 +23,8 @@ ReportPacer::ReportPacer(NodeContext& context)
 
 bool ReportPacer::is_report_due(std::span<const TimedRequest> requests, LogIndex reported,
                                 bool fully_held, const ClockEstimator& clock) {
+  // The sinks pace their pushes, and thereby these reports.
+  if (fully_held && is_fed_by_sinks(context_.rig)) return true;
   // An earlier report would queue at the sink behind the previous ones of the other players.
   const auto next_time = report_time_ + (context_.round_trip * 3 / 2);
   auto due_time = fully_held && !defers_holds_ ? std::max(next_time, limiter_.get_ready_time(1))
@@ -38,6 +41,11 @@ bool ReportPacer::is_report_due(std::span<const TimedRequest> requests, LogIndex
     due_time = std::min(due_time, report_time_ < deadline ? deadline : next_time);
   }
   return context_.check_deadline(due_time);
+}
+
+bool ReportPacer::awaits_hold(ReportRequest request) const {
+  if (request == ReportRequest::kStandbyHold) return !defers_holds_;
+  return request != ReportRequest::kNone;
 }
 
 void ReportPacer::observe_report() {

@@ -11,6 +11,7 @@ namespace cuelock {
 
 /// Decides when a player reports its holds between two records. At a low cue rate that is at once.
 /// At a high rate it is once per tick, at the hold deadline, so the sink's load does not grow.
+/// A player that the sinks feed answers each push.
 class ReportPacer {
  public:
   explicit ReportPacer(NodeContext& context);
@@ -19,6 +20,7 @@ class ReportPacer {
   /// Unless the log is `fully_held`, only the deadline causes a report.
   [[nodiscard]] bool is_report_due(std::span<const TimedRequest> requests, LogIndex reported,
                                    bool fully_held, const ClockEstimator& clock);
+  [[nodiscard]] bool awaits_hold(ReportRequest request) const;
   void observe_report();
   void set_holds_deferred(bool is_deferred) { defers_holds_ = is_deferred; }
 

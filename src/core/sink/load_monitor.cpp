@@ -23,6 +23,9 @@ constexpr Duration kMaxCutoffAdvance = 5ms;
 constexpr Duration kCutoffAdvanceStep = 500us;
 /// Messages may take this share of the host's time.
 constexpr std::int64_t kMaxUtilizationPercent = 70;
+/// Per surface and tick, with only the hold of the player on air.
+constexpr std::int64_t kNecessaryMessageCount = 6;
+constexpr std::int64_t kCongestionPercent = 80;
 constexpr Duration kCongestionDuration = 50ms;
 
 Duration find_median(auto elements, auto projection) {
@@ -83,10 +86,15 @@ void LoadMonitor::close_tick() {
 
   // A host that can sustain the budget absorbs the peak of one tick.
   const auto cost = find_median(measurements_, &Measurement::packet_cost);
-  const auto capacity = context_.rig.frame_rate.get_period() * kMaxUtilizationPercent / 100;
-  const auto surface_count = count_sink_surfaces(context_.rig);
-  is_budget_sustainable_ = cost * kMessageCountPerTwoTicks * surface_count / 2 <= capacity;
-  if (!is_budget_sustainable_ && cue_tick_count_ > 1)
+  const auto exceeds_share = [&](Duration time_per_tick, std::int64_t percent) {
+    return time_per_tick > context_.rig.frame_rate.get_period() * percent / 100;
+  };
+  is_budget_sustainable_ =
+      !exceeds_share(cost * kMessageCountPerTwoTicks * count_budget_surfaces(context_.rig) / 2,
+                     kMaxUtilizationPercent);
+  if (cue_tick_count_ > 1 &&
+      exceeds_share(cost * kNecessaryMessageCount * count_sink_surfaces(context_.rig),
+                    kCongestionPercent))
     congestion_end_ = context_.now + kCongestionDuration;
   load_.is_congested = context_.now < congestion_end_;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "model/devices.h"
+#include "sink/feed_forwarder.h"
 #include "sink/hold_monitor.h"
 #include "sink/miss_tracker.h"
 #include "sink/output_stage.h"
@@ -29,7 +30,8 @@ class Presenter {
   void stop_presentation();
   /// Called just before the release advances to `position`.
   void prepare_release(LogPosition position);
-  /// Sends the release, the requests for the holds that `decision` awaits, and repairs.
+  /// Sends new entries, the release, the requests for the holds that `decision` awaits, and
+  /// repairs.
   void update_players(const ReleaseDecision& decision);
   [[nodiscard]] ShowFrame get_frame_at(LocalTime time) const;
 
@@ -76,6 +78,7 @@ class Presenter {
   UnheldEntries unheld_entries_{context_.rig, log_.feed};
   ReleasePublisher release_publisher_{context_,  clock_,          players_,
                                       switcher_, unheld_entries_, load_};
+  FeedForwarder forwarder_{context_, log_, clock_, switcher_.get_statuses()};
   OutputStage outputs_{context_.rig};
 
   ShowFrame open_tick_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "feed/feed_publisher.h"
+#include "feed/player_feed.h"
 #include "model/hold_rule.h"
 
 namespace cuelock {

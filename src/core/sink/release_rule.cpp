@@ -27,9 +27,19 @@ std::vector<LogIndex> find_permitted_indexes(LogIndex last, const ReleaseInputs&
     if (held[surface.value] < last) lagging.insert(surface);
   });
 
+  // A burst is judged again with every report, so the entries that all surfaces hold are skipped.
+  LogIndex lowest_held;
+  const auto find_lowest_held = [&] {
+    lowest_held = last;
+    lagging.visit_members(
+        [&](SurfaceId surface) { lowest_held = std::min(lowest_held, held[surface.value]); });
+  };
+  find_lowest_held();
   std::vector permitted(held.size(), last);
   for (const auto& pending : inputs.unreleased) {
     if (pending.key.index > last || lagging.empty()) break;
+    if (pending.stamp_index <= lowest_held) continue;
+    const auto previous_lagging = lagging;
     const auto required = pending.get_required_surfaces();
     const auto listed =
         pending.stamped ? find_hold_surfaces(*pending.stamped, all_surfaces) : all_surfaces;
@@ -40,6 +50,7 @@ std::vector<LogIndex> find_permitted_indexes(LogIndex last, const ReleaseInputs&
       permitted[surface.value] = pending.key.index - 1;
       lagging.erase(surface);
     });
+    if (lagging != previous_lagging) find_lowest_held();
   }
 
   // Every cue changes `cue_sequence` on every surface, so each must have or get the entries. Some

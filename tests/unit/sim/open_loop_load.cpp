@@ -71,7 +71,9 @@ OpenLoopLoad::OpenLoopLoad(Cluster& cluster, Duration duration, std::uint64_t se
       duration_(duration),
       surfaces_(rig_.get_all_surfaces() - excluded_surfaces),
       random_(seed),
-      workload_(rig_, seed) {
+      workload_(
+          rig_, seed,
+          cluster.get_attempts().empty() ? "" : fmt::format("{}-", cluster.get_attempts().size())) {
   cluster.add_observer(*this);
 }
 
@@ -125,7 +127,13 @@ void OpenLoopLoad::observe_tick(const ClosedTick& tick) {
 
 void OpenLoopLoad::advance_and_sample() {
   cluster_.advance_time(kReleaseSampleInterval);
-  release_times_.try_emplace(get_release_index(), cluster_.get_time());
+  if (!rig_.has_sink_pairs()) release_times_.try_emplace(get_release_index(), cluster_.get_time());
+}
+
+void OpenLoopLoad::observe_member_marker(NodeId /*sink*/, const MemberMarker& marker) {
+  const auto index = marker.state.release.index;
+  if (release_times_.lower_bound(index) == release_times_.end())
+    release_times_.emplace(index, cluster_.get_time());
 }
 
 LogIndex OpenLoopLoad::get_release_index() const {

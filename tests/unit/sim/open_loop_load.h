@@ -66,6 +66,7 @@ class OpenLoopLoad final : private Observer {
 
  private:
   void observe_tick(const ClosedTick& tick) override;
+  void observe_member_marker(NodeId sink, const MemberMarker& marker) override;
   void schedule_cue(Duration delay, std::size_t console_index);
   void advance_and_sample();
   [[nodiscard]] LogIndex get_release_index() const;

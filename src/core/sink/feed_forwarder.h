@@ -1,0 +1,33 @@
+#pragma once
+
+#include "clock/reference_clock.h"
+#include "feed/player_feed.h"
+#include "feed/sink_feed.h"
+#include "sink/sink_log.h"
+
+namespace cuelock {
+
+/// With several pairs, the sinks pass new entries on to their players and to further sinks, so no
+/// voter's messages grow with the rig.
+class FeedForwarder {
+ public:
+  FeedForwarder(NodeContext& context, SinkLog& log, const ReferenceClock& clock,
+                const std::vector<SurfaceStatus>& surfaces);
+
+  /// Serves the players in `slot`, or all of the pair. Requires a running clock.
+  void forward_entries(std::optional<std::size_t> slot);
+
+ private:
+  /// The last time at which the unpushed entries reach a player before their hold deadline.
+  [[nodiscard]] LocalTime find_due_time() const;
+
+  NodeContext& context_;
+  SinkLog& log_;
+  const ReferenceClock& clock_;
+  SurfaceSet surfaces_;
+  SinkFeed sink_feed_;
+  PlayerFeed player_feed_;
+  LocalTime batch_start_ = kDistantFuture;
+};
+
+}  // namespace cuelock
