@@ -69,11 +69,16 @@ VersionBuilder::VersionBuilder(const ClusterConfig& config, NodeId endpoint,
     : config_(config),
       endpoint_(endpoint),
       base_(unwrap_result(open_media_version(config, endpoint, base_version))) {
-  const Manifest& manifest = base_->get_manifest();
-  reserve_indexes(manifest);
-  for (AssetId asset; asset.value < names_.size(); ++asset) {
-    if (manifest.assets[asset.value].size > 0)
-      contents_[names_[asset.value]] = make_content(base_, asset);
+  reserve_indexes(base_->get_manifest());
+  replace_assets(base_);
+}
+
+void VersionBuilder::replace_assets(const std::shared_ptr<const ChunkReader>& reader) {
+  contents_.clear();
+  const auto& assets = reader->get_manifest().assets;
+  for (AssetId asset; asset.value < assets.size(); ++asset) {
+    if (assets[asset.value].size > 0)
+      contents_[assets[asset.value].name] = make_content(reader, asset);
   }
 }
 
@@ -201,6 +206,7 @@ BuiltVersion VersionBuilder::build_version(const MediaProgressHandler& report_pr
   for (AssetId asset; asset.value < files.size(); ++asset) {
     if (manifest.assets[asset.value].size == 0) continue;
     const Content& content = contents_.at(manifest.assets[asset.value].name);
+    built.source_paths[asset] = content.path;
     if (content.reader) {
       const auto digests = read_chunk_digests(*content.reader, content.reader_asset);
       const auto known = known_files.find(compute_fingerprint(digests));
@@ -229,7 +235,6 @@ BuiltVersion VersionBuilder::build_version(const MediaProgressHandler& report_pr
     }
     files[asset.value] = {write_piece_list(config_, pieces), compute_fingerprint(digests)};
     table.write_digests({asset}, digests);
-    built.source_paths[asset] = content->path;
   }
   manifest.chunk_table_hash = table.finish_table();
   built.changes = compare_with_base(built.record);

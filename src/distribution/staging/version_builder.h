@@ -30,6 +30,8 @@ class VersionBuilder {
   /// Adds or replaces an asset for each file. Returns the files that a later revision supersedes.
   std::vector<SkippedFile> add_files(const SourceFiles& files,
                                      const std::filesystem::path& source_directory);
+  /// Replaces all assets with those of `reader`, which may belong to another cluster.
+  void replace_assets(const std::shared_ptr<const ChunkReader>& reader);
   [[nodiscard]] Result<> remove_asset(const std::string& name);
   /// Takes the asset from the first of `versions` in which it has other content.
   [[nodiscard]] Result<> restore_asset(const std::string& name,

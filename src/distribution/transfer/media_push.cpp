@@ -3,14 +3,12 @@
 #include "config/endpoints.h"
 #include "config/manifest_file.h"
 #include "config/media_versions.h"
+#include "transfer/local_media.h"
 #include "transfer/push_reservation.h"
 #include "transfer/version_sender.h"
 
 namespace cuelock {
 namespace {
-
-constexpr Duration kLocalLockTimeout = 10s;
-constexpr Duration kLocalLockInterval = 20ms;
 
 /// The operator has no source but its own files.
 class MissingSource final : public PieceSource {
@@ -33,29 +31,13 @@ class MissingSource final : public PieceSource {
   const Manifest& manifest_;
 };
 
-double get_installed_fraction(const InstallProgress& progress) {
-  return 1 - (static_cast<double>(progress.remaining_bytes) /
-              static_cast<double>(std::max<std::uint64_t>(progress.required_bytes, 1)));
-}
-
-class Pusher {
+class Pusher : private LocalMedia {
  public:
   Pusher(const ClusterConfig& config, NodeId local_player, const PushRequest& request,
          const StreamOpener& open_stream, const MediaProgressHandler& report_progress)
-      : config_(config),
-        local_player_(local_player),
+      : LocalMedia(config, local_player, request.bytes_per_second, open_stream, report_progress),
         request_(request),
-        open_stream_(open_stream),
-        report_progress_(report_progress),
-        reservation_(config, open_stream) {
-    apply_host_table(local_config_, {});
-    // The two players of a surface are usually in different racks, which the chain joins once.
-    for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
-      for (SurfaceId surface; surface.value < config.rig.surfaces.size(); ++surface)
-        media_endpoints_.push_back(config.rig.get_player(surface, slot));
-    }
-    for (const NodeConfig& spare : config.spares) media_endpoints_.push_back(spare.id);
-  }
+        reservation_(config, open_stream) {}
 
   Result<PushResult> push_version() {
     PushResult result{.base_version = select_base_version()};
@@ -76,6 +58,7 @@ class Pusher {
       if (auto restoration = builder.restore_asset(name, list_earlier_versions()); !restoration)
         return tl::unexpected(restoration.error());
     }
+    if (request_.replacement) builder.replace_assets(request_.replacement);
     result.superseded_files = builder.add_files(request_.files, request_.source_directory);
 
     BuiltVersion built = builder.build_version(report_progress_);
@@ -124,34 +107,6 @@ class Pusher {
     return versions;
   }
 
-  /// Fetches `version` if this machine lacks it. Returns false if no host has it.
-  bool obtain_version(MediaVersion version) {
-    const auto reader = open_media_version(local_config_, local_player_, version);
-    if (reader && (*reader)->has_all_files()) return true;
-    std::exception_ptr failure;
-    for (const NodeId peer : media_endpoints_) {
-      bool is_offered = false;
-      try {
-        SecureStream stream = open_stream_(peer, stop_);
-        is_offered = std::ranges::any_of(fetch_pushed_versions(stream), [&](const auto& entry) {
-          return entry.version == version.value && entry.is_installed != 0;
-        });
-        if (!is_offered) continue;
-        stream.set_timeout(kBulkTransferTimeout);
-        fetch_version(local_config_, local_player_, wait_for_lock(), stream, version,
-                      {make_limiter(), stop_, [&](const InstallProgress& progress) {
-                         report_progress_("Fetching", get_installed_fraction(progress));
-                       }});
-        return true;
-      } catch (const std::runtime_error&) {
-        if (is_offered) failure = std::current_exception();
-      }
-    }
-    if (failure) std::rethrow_exception(failure);
-    // The push may replace or remove the missing files.
-    return reader.has_value();
-  }
-
   std::vector<PushHost> distribute_version(
       PieceStore& store, const std::map<AssetId, std::filesystem::path>& source_paths) {
     std::optional<VersionSender> sender;
@@ -183,31 +138,8 @@ class Pusher {
     return hosts;
   }
 
-  [[nodiscard]] FileDescriptor wait_for_lock() const {
-    for (auto count = kLocalLockTimeout / kLocalLockInterval; count > 0; --count) {
-      if (auto lock = try_lock_media(config_); lock.is_open()) return lock;
-      std::this_thread::sleep_for(kLocalLockInterval);
-    }
-    throw std::runtime_error(
-        fmt::format("another process is installing media in {}", config_.directory.string()));
-  }
-
-  RateLimiter make_limiter() {
-    return {schedule_, budget_.get_schedules().pause_end, request_.bytes_per_second};
-  }
-
-  const ClusterConfig& config_;
-  /// Without replacements: the media belongs to a host, whichever node runs there.
-  ClusterConfig local_config_ = config_;
-  const NodeId local_player_;
   const PushRequest& request_;
-  const StreamOpener& open_stream_;
-  const MediaProgressHandler& report_progress_;
   PushReservation reservation_;
-  std::vector<NodeId> media_endpoints_;
-  HostBudget budget_{config_.get_budget_path()};
-  Schedule schedule_;
-  StopSignal stop_;
 };
 
 }  // namespace

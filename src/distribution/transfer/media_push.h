@@ -13,6 +13,8 @@ struct PushRequest {
   std::vector<std::string> removed_assets;
   /// These return to their earlier content, and the base is then the active version.
   std::vector<std::string> restored_assets;
+  /// If set, the version has exactly its assets.
+  std::shared_ptr<const ChunkReader> replacement;
   /// For each host.
   std::int64_t bytes_per_second = RateLimiter::kUnlimitedRate;
   ActivationState activation;

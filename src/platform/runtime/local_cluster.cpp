@@ -123,7 +123,7 @@ std::vector<NodeExit> LocalCluster::reap_exited_nodes() {
     int wait_status = 0;
     if (!pid || ::waitpid(*pid, &wait_status, WNOHANG) == 0) continue;
     pid.reset();
-    exits.push_back({node, describe_exit(wait_status)});
+    exits.push_back({node, describe_exit(wait_status), WEXITSTATUS(wait_status)});
   }
   return exits;
 }

@@ -26,6 +26,8 @@ struct NodeExit {
   NodeId node;
   /// "exited with status 1" or "was killed by signal 9".
   std::string description;
+  /// 0 after a signal.
+  int exit_status = 0;
 };
 
 /// Runs nodes of a cluster as child processes, with their output appended to DIR/logs/NAME.log.

@@ -13,6 +13,7 @@
 #include "daemon/event_loop.h"
 #include "daemon/roles.h"
 #include "maintenance/maintenance_client.h"
+#include "maintenance/recent_log.h"
 #include "runtime/identity_file.h"
 #include "runtime/marker_file.h"
 #include "runtime/scheduling.h"
@@ -28,10 +29,16 @@ constexpr Duration kIdlePollInterval = 20ms;
 constexpr Duration kSecondLookupTimeout = 2s;
 
 /// A blocked standard error loses log lines and never delays the protocol thread.
-void start_logger(const std::string& node_name) {
+void start_logger(const ClusterConfig& config, const NodeConfig& endpoint) {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   spdlog::init_thread_pool(kLogQueueLength, 1, [] { set_thread_priority(Priority::kLogWriter); });
-  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(node_name));
+  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(endpoint.name));
+  try {
+    spdlog::default_logger()->sinks().push_back(open_recent_log(config, endpoint));
+    spdlog::flush_on(spdlog::level::info);
+  } catch (const spdlog::spdlog_ex& error) {
+    spdlog::warn("`cuelock logs` will lack the lines of this process: {}", error.what());
+  }
 }
 
 void log_lookup(const std::string& host, const Result<in_addr>& address) {
@@ -148,7 +155,7 @@ Result<StopReason> run_endpoint(ClusterConfig config, const NodeConfig& endpoint
   }
   const TerminationSignal termination;
   prefault_heap();
-  start_logger(endpoint.name);
+  start_logger(config, endpoint);
   const EndpointResolver resolver(config, log_lookup);
   if (!wait_for_addresses(resolver, endpoint.id, termination)) return StopReason::kSignal;
   const auto cores = list_allowed_cores();
@@ -169,7 +176,11 @@ Result<StopReason> run_endpoint(ClusterConfig config, const NodeConfig& endpoint
       return tl::unexpected(result.error());
     set_thread_priority(Priority::kNormal);
     set_thread_cores(cores);
-    if (loop.get_maintenance().is_restart_requested()) return StopReason::kRestartRequest;
+    if (const auto request = loop.get_maintenance().get_stop_request()) {
+      const bool restarts = request == MaintenanceVerb::kRestart;
+      spdlog::info("stopping for `cuelock {}`", restarts ? "restart" : "shutdown");
+      return restarts ? StopReason::kRestartRequest : StopReason::kShutdownRequest;
+    }
     apply_host_table(config, loop.get_context().hosts);
   }
   return StopReason::kSignal;

@@ -165,7 +165,7 @@ bool EventLoop::wait_for_input() {
   }
   if (descriptors[0].revents != 0) notifier_.consume_notifications();
   has_probe_error_ = {descriptors[2].revents != 0, descriptors[3].revents != 0};
-  return descriptors[1].revents == 0 && !maintenance_.is_restart_requested();
+  return descriptors[1].revents == 0 && !maintenance_.get_stop_request();
 }
 
 void EventLoop::log_events() {

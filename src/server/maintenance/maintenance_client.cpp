@@ -161,6 +161,16 @@ Result<EndpointState> MaintenanceClient::propose_assignment(
   return request_message<EndpointState>(MaintenanceVerb::kAssign, assignment);
 }
 
+Result<std::string> MaintenanceClient::read_recent_log() const {
+  return send_request<std::string>(
+      {MaintenanceVerb::kReadLog, endpoint_.name},
+      [](SecureStream& stream) { return stream.receive_message(kMaxMaintenanceReplyBytes); });
+}
+
+Result<EndpointState> MaintenanceClient::shut_down_process() const {
+  return request_message<EndpointState>(MaintenanceVerb::kShutDown);
+}
+
 Result<EndpointState> MaintenanceClient::restart_process() const {
   return request_message<EndpointState>(MaintenanceVerb::kRestart);
 }

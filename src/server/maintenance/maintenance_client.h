@@ -31,6 +31,7 @@ class MaintenanceClient {
   /// A client of the endpoint that runs `node` according to `config.hosts`.
   [[nodiscard]] static MaintenanceClient create_for_node(const ClusterConfig& config, NodeId node);
 
+  [[nodiscard]] const std::string& get_name() const { return endpoint_.name; }
   [[nodiscard]] Result<EndpointState> get_state() const;
   [[nodiscard]] Result<HostInspection> inspect_host() const;
   [[nodiscard]] Result<TlsInspection> inspect_tls() const;
@@ -42,6 +43,8 @@ class MaintenanceClient {
   /// These return the state from before the request.
   [[nodiscard]] Result<EndpointState> propose_assignment(const HostAssignment& assignment) const;
   [[nodiscard]] Result<EndpointState> restart_process() const;
+  [[nodiscard]] Result<EndpointState> shut_down_process() const;
+  [[nodiscard]] Result<std::string> read_recent_log() const;
   /// It must call `renew_lock` within each kRestartLockTimeout. If that fails, the task is aborted.
   using LockedTask = std::function<void(const std::function<void()>& renew_lock)>;
   /// Returns false, without running the task, if another client has the endpoint's restart lock.

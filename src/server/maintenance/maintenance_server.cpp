@@ -4,6 +4,7 @@
 #include "maintenance/link_measurement.h"
 #include "maintenance/log_transfer.h"
 #include "maintenance/maintenance_client.h"
+#include "maintenance/recent_log.h"
 #include "system/clock.h"
 
 namespace cuelock {
@@ -69,6 +70,8 @@ void MaintenanceServer::serve_connection(Connection connection, const StopSignal
     send_node_logs(stream, stop);
   } else if (request->verb == MaintenanceVerb::kCollectFrames) {
     send_former_frame_logs(stream, request->assignment, stop);
+  } else if (request->verb == MaintenanceVerb::kReadLog) {
+    send_recent_log(stream, endpoint_.config, endpoint_.settings);
   } else if (request->verb == MaintenanceVerb::kLockRestarts) {
     hold_restart_lock(stream);
   } else if (request->verb == MaintenanceVerb::kReadClock) {
@@ -128,8 +131,8 @@ void MaintenanceServer::send_former_frame_logs(SecureStream& stream,
 
 void MaintenanceServer::forward_request(const MaintenanceRequest& request) {
   if (request.verb == MaintenanceVerb::kGetState) return;
-  if (request.verb == MaintenanceVerb::kRestart) {
-    is_restart_requested_ = true;
+  if (request.verb == MaintenanceVerb::kRestart || request.verb == MaintenanceVerb::kShutDown) {
+    stop_request_ = request.verb;
   } else {
     const std::scoped_lock lock(proposal_mutex_);
     proposal_ = request.assignment;

@@ -18,7 +18,7 @@ namespace cuelock {
 /// trace.
 class MaintenanceServer {
  public:
-  /// `on_input` must cause the protocol thread to call `take_proposal` and `is_restart_requested`.
+  /// `on_input` must cause the protocol thread to call `take_proposal` and `get_stop_request`.
   /// Throws std::system_error if it cannot listen.
   MaintenanceServer(const LocalEndpoint& endpoint, Incarnation incarnation,
                     std::function<void()> on_input);
@@ -29,7 +29,8 @@ class MaintenanceServer {
   }
   /// The last assignment that a client has asked for. Clients repeat theirs until it commits.
   [[nodiscard]] std::optional<HostAssignment> take_proposal();
-  [[nodiscard]] bool is_restart_requested() const { return is_restart_requested_; }
+  /// kRestart or kShutDown.
+  [[nodiscard]] std::optional<MaintenanceVerb> get_stop_request() const { return stop_request_; }
   [[nodiscard]] TraceExchange& get_trace_exchange() { return trace_exchange_; }
 
  private:
@@ -49,7 +50,7 @@ class MaintenanceServer {
   const std::function<void()> on_input_;
   HostAnnouncer announcer_;
   std::atomic<Duration> clock_error_ = kNoClock;
-  std::atomic<bool> is_restart_requested_ = false;
+  std::atomic<std::optional<MaintenanceVerb>> stop_request_;
   std::atomic<bool> has_proposal_ = false;
   std::mutex restart_mutex_;
   std::mutex proposal_mutex_;

@@ -37,6 +37,8 @@ enum class MaintenanceVerb : std::uint8_t {
   /// client sends empty messages. It answers any other with the trace in parts, and an empty one.
   kTrace,
   kPushMedia,  ///< See transfer/push_protocol.h.
+  kShutDown,
+  kReadLog,  ///< See recent_log.h.
 };
 
 inline constexpr int kClockReadingCount = 32;

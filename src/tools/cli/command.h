@@ -24,6 +24,7 @@ enum class ExitStatus : std::uint8_t {
   kSuccess = 0,
   kFailure = 1,   ///< A refusal, a failed check or an exception.
   kBadInput = 2,  ///< Bad usage or input.
+  kShutDown = 3,  ///< Of a node after `cuelock shutdown`. Its supervisor must not restart it.
 };
 
 [[nodiscard]] constexpr ExitStatus to_exit_status(bool succeeded) {

@@ -20,6 +20,7 @@ void add_preflight_command(CLI::App& program);
 void add_replace_command(CLI::App& program);
 void add_restart_command(CLI::App& program);
 void add_collect_command(CLI::App& program);
+void add_fleet_commands(CLI::App& program);
 
 // Operation
 void add_status_command(CLI::App& program);

@@ -1,5 +1,7 @@
 // rig, replace, restart and collect.
 
+#include "cli/deployment_commands.h"
+
 #include <fmt/format.h>
 
 #include <boost/json/value_from.hpp>
@@ -7,7 +9,6 @@
 #include "cli/commands.h"
 #include "config/endpoints.h"
 #include "config/initialize_cluster.h"
-#include "deploy/collect_logs.h"
 #include "deploy/generate_rig.h"
 #include "deploy/replace_node.h"
 #include "deploy/rolling_restart.h"
@@ -106,7 +107,14 @@ Result<ExitStatus> run_restart(const DeploymentArguments& arguments) {
 Result<ExitStatus> run_collect(const DeploymentArguments& arguments) {
   const auto config = load_current_config(arguments.cluster_directory);
   if (!config) return tl::unexpected(config.error());
-  const auto nodes = collect_logs(*config, arguments.output_directory);
+  return report_collection(collect_logs(*config, arguments.output_directory),
+                           arguments.output_directory);
+}
+
+}  // namespace
+
+ExitStatus report_collection(const Result<std::vector<CollectedNode>>& nodes,
+                             const std::filesystem::path& output_directory) {
   if (!nodes) return report_outcome(tl::unexpected(nodes.error()));
   ExitStatus status = ExitStatus::kSuccess;
   for (const auto& [name, byte_count, is_former_host] : *nodes) {
@@ -121,11 +129,9 @@ Result<ExitStatus> run_collect(const DeploymentArguments& arguments) {
       status = report_outcome(make_error("the copy lacks {}", byte_count.error().message));
     }
   }
-  fmt::print("Check the copy with: cuelock verify {}\n", arguments.output_directory.string());
+  fmt::print("Check the copy with: cuelock verify {}\n", output_directory.string());
   return status;
 }
-
-}  // namespace
 
 void add_rig_command(CLI::App& program) {
   auto arguments = std::make_shared<DeploymentArguments>();
@@ -137,8 +143,8 @@ void add_rig_command(CLI::App& program) {
   CLI::App& check = add_command(rig, "check", "Check a rig file and list its hosts", [=] {
     return read_rig_file(arguments->rig_path, generate_cluster_id()).map(print_result);
   });
-  CLI::App& generate =
-      add_command(rig, "generate", "Write OUTPUT/HOST for each host, and OUTPUT/operator", [=] {
+  CLI::App& generate = add_command(
+      rig, "generate", "Write OUTPUT/HOST for each host, OUTPUT/operator and a playbook", [=] {
         const auto check_running_cluster = [](const std::filesystem::path& directory) {
           return load_current_config(directory).and_then(check_moved_nodes);
         };

@@ -30,6 +30,7 @@ ExitStatus run_program(int argument_count, char** arguments) {
   add_replace_command(program);
   add_restart_command(program);
   add_collect_command(program);
+  add_fleet_commands(program);
 
   // Operation
   add_status_command(program);

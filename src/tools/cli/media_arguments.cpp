@@ -21,6 +21,11 @@ Result<LocalPlayers> load_local_players(const std::filesystem::path& directory) 
   return LocalPlayers{*std::move(config), *std::move(nodes)};
 }
 
+NodeId select_local_player(const ClusterConfig& config) {
+  const auto local = load_local_players(config.directory);
+  return local ? local->players.front() : config.rig.get_player(SurfaceId(), 0);
+}
+
 void add_version_argument(CLI::App& command, std::optional<std::string>& prefix,
                           std::string_view default_description) {
   // add_option would treat an empty argument, such as an unset shell variable, as missing.

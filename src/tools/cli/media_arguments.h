@@ -16,6 +16,8 @@ struct LocalPlayers {
 
 /// The players whose media is in the cluster directory. There is at least one.
 [[nodiscard]] Result<LocalPlayers> load_local_players(const std::filesystem::path& directory);
+/// The player whose media directory holds this machine's copy.
+[[nodiscard]] NodeId select_local_player(const ClusterConfig& config);
 
 /// The optional positional argument VERSION.
 void add_version_argument(CLI::App& command, std::optional<std::string>& prefix,

@@ -31,7 +31,7 @@ Result<ExitStatus> run_named_node(const NodeArguments& arguments) {
                                 arguments.name.c_str(), nullptr),
                         "execl");
     }
-    return ExitStatus::kSuccess;
+    return reason == StopReason::kShutdownRequest ? ExitStatus::kShutDown : ExitStatus::kSuccess;
   });
 }
 
@@ -41,7 +41,9 @@ void add_node_command(CLI::App& program) {
   auto arguments = std::make_shared<NodeArguments>();
   CLI::App& command = add_command(program, "node", "Run one node in the foreground",
                                   [arguments] { return run_named_node(*arguments); });
-  command.footer("The node logs to standard error and runs until SIGINT or SIGTERM.");
+  command.footer(
+      "The node logs to standard error and runs until SIGINT or SIGTERM.\n"
+      "After `cuelock shutdown`, its exit status is 3.");
   add_required_directory_argument(command, arguments->directory);
   command
       .add_option("NAME", arguments->name,

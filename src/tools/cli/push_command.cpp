@@ -27,12 +27,6 @@ struct PushArguments {
   bool activates = false;
 };
 
-/// The player whose media directory holds this machine's copy.
-NodeId select_local_player(const std::filesystem::path& directory, const ClusterConfig& config) {
-  const auto local = load_local_players(directory);
-  return local ? local->players.front() : config.rig.get_player(SurfaceId(), 0);
-}
-
 std::size_t count_hosts(const PushResult& result, PushState state) {
   return std::ranges::count(result.hosts, state, &PushHost::state);
 }
@@ -134,9 +128,8 @@ Result<ExitStatus> run_push(const PushArguments& arguments) {
   const StreamOpener open_stream = [&](NodeId endpoint, const StopSignal& stop) {
     return MaintenanceClient(*config, endpoint).open_media_stream(stop);
   };
-  const auto result =
-      push_media(*config, select_local_player(arguments.submission.directory, *config), request,
-                 open_stream, ProgressBar().make_handler());
+  const auto result = push_media(*config, select_local_player(*config), request, open_stream,
+                                 ProgressBar().make_handler());
   if (!result) return tl::unexpected(result.error());
   const Duration duration = read_monotonic_clock() - start_time;
   std::ranges::copy(result->superseded_files, std::back_inserter(skipped_files));
@@ -170,6 +163,13 @@ Result<ExitStatus> run_asset_rollback(const SubmissionArguments& submission,
     return make_error("--asset cannot be combined with --request-id");
   return run_push(
       {.submission = submission, .request = {.restored_assets = assets}, .activates = true});
+}
+
+Result<ExitStatus> run_media_restore(const std::filesystem::path& directory,
+                                     std::shared_ptr<const ChunkReader> media) {
+  return run_push({.submission = {.directory = directory, .fields = {{"force", true}}},
+                   .request = {.replacement = std::move(media)},
+                   .activates = true});
 }
 
 void add_push_command(CLI::App& media) {

@@ -104,14 +104,17 @@ ExitStatus supervise_nodes(LocalCluster& cluster, const std::vector<NodeId>& nod
   print_started_nodes(cluster, nodes);
 
   std::size_t running_count = nodes.size();
+  bool is_shut_down = false;
   while (!termination.wait_for(kExitPollInterval)) {
-    for (const auto& [node, description] : cluster.reap_exited_nodes()) {
+    for (const auto& [node, description, exit_status] : cluster.reap_exited_nodes()) {
+      --running_count;
+      is_shut_down = exit_status == static_cast<int>(ExitStatus::kShutDown);
+      if (is_shut_down) continue;
       print_error(fmt::format("{0} {1}; see {2}. Restart it with: cuelock node {3} {0}",
                               config.get_node(node).name, description,
                               cluster.get_log_path(node).string(), config.directory.string()));
-      --running_count;
     }
-    if (running_count == 0) return ExitStatus::kFailure;
+    if (running_count == 0) return to_exit_status(is_shut_down);
   }
   return ExitStatus::kSuccess;
 }

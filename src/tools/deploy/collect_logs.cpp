@@ -60,10 +60,11 @@ void collect_former_hosts(const ClusterConfig& config, NodeId sink, const fs::pa
 }  // namespace
 
 Result<std::vector<CollectedNode>> collect_logs(const ClusterConfig& config,
-                                                const fs::path& output_directory) {
+                                                const fs::path& output_directory,
+                                                const MediaWriter& write_media) {
   std::vector<CollectedNode> collected;
   const auto write_archive = [&](const fs::path& directory) -> Result<> {
-    const ClusterConfig archive = make_archive_config(config, directory);
+    ClusterConfig archive = make_archive_config(config, directory);
     for (const NodeId sink : config.rig.list_sinks()) {
       const auto status = ClusterClient(config).fetch_status(sink);
       if (!status || !status->presenting || !status->show_frame) continue;
@@ -90,7 +91,10 @@ Result<std::vector<CollectedNode>> collect_logs(const ClusterConfig& config,
       collect_former_hosts(config, sink, directory, archive.get_node(sink).data_directory,
                            collected);
     copy_manifest(config.directory, directory);
-    if (const auto versions = config.directory / kVersionsDirectoryName; fs::exists(versions)) {
+    if (write_media) {
+      if (auto result = write_media(archive); !result) return result;
+    } else if (const auto versions = config.directory / kVersionsDirectoryName;
+               fs::exists(versions)) {
       fs::create_directory_symlink(versions, directory / kVersionsDirectoryName);
     }
     write_cluster_file(archive);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "config/cluster_config.h"
 
 namespace cuelock {
@@ -11,10 +13,14 @@ struct CollectedNode {
   bool is_former_host = false;
 };
 
+/// Gives the directory its own `versions` and media. It may change the paths in `archive`.
+using MediaWriter = std::function<Result<>(ClusterConfig& archive)>;
+
 /// Copies the logs of a running cluster into a new cluster directory without secrets, which refers
 /// to the media of `config`. Fails without the logs of any sink of a pair. Any other unreachable
 /// node is only listed.
 [[nodiscard]] Result<std::vector<CollectedNode>> collect_logs(
-    const ClusterConfig& config, const std::filesystem::path& output_directory);
+    const ClusterConfig& config, const std::filesystem::path& output_directory,
+    const MediaWriter& write_media = {});
 
 }  // namespace cuelock

@@ -3,6 +3,7 @@
 #include "config/endpoints.h"
 #include "config/initialize_cluster.h"
 #include "config/secrets.h"
+#include "deploy/ansible_files.h"
 #include "deploy/output_directory.h"
 #include "runtime/identity_file.h"
 #include "showfile/show_file.h"
@@ -48,7 +49,7 @@ struct DirectorySplitter {
       }
       if (!endpoint.media_directory.empty())
         link_media(source, directory / endpoint.media_directory);
-      units += fmt::format("cuelock@{}.service\n", name);
+      units += format_unit_name(name) + "\n";
     }
     write_file(directory / kUnitsFileName, units);
   }
@@ -116,6 +117,8 @@ Result<RigPlan> generate_rig(const fs::path& rig_path, const fs::path& output_di
             splitter.write_host_directory(directory / name, host);
           }
           splitter.write_operator_directory(directory / kOperatorDirectoryName);
+          write_ansible_files(
+              *plan, existing ? list_endpoints(*existing) : std::vector<NodeConfig>(), directory);
           return existing && check_result ? check_result(directory / kOperatorDirectoryName)
                                           : Result<>();
         });

@@ -11,7 +11,8 @@ inline constexpr std::string_view kUnitsFileName = "units";
 
 using DirectoryCheck = std::function<Result<>(const std::filesystem::path&)>;
 
-/// Writes one cluster directory per host, and one for the operator, under `output_directory`.
+/// Writes one cluster directory per host, one for the operator, and the Ansible files that install
+/// them, under `output_directory`.
 ///
 /// With `key_directory`, a voter's directory of an existing cluster, the result has the identity
 /// and the secrets of that cluster and no cue log, so it can be copied over the installed

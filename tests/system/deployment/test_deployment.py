@@ -1,28 +1,23 @@
 """Follows docs/operating/deployment.md: its rig file and shell blocks, one machine per host."""
 
 import itertools
-import fcntl
 import json
 import os
 import re
-import shutil
-import subprocess
 import threading
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import closing
 
 import pytest
 
-from harness.cluster import REPOSITORY
+from harness.fleet import OPERATOR_ADDRESS, create_fleet
 from harness.machines import Machine, create_bridge
 from harness.manual import list_blocks
 from harness.recording import write_stalls
 from harness.stall_probe import create_probe
 from harness.waiting import wait_until
 
-OPERATOR_ADDRESS = "192.0.2.2"
-SINK_HOSTS = ["router-1", "router-2"]
 BURST_CUE_COUNT = 50
 BURST_INTERVAL_S = 0.1
 CREATE_CLIPS_SCRIPT = """mkdir /var/tmp/clips
@@ -38,28 +33,11 @@ cues = [{ number = 1, actions = [{ type = "play", surfaces = "all", layer = 0, a
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="installing the package needs root")
 
 
-@pytest.fixture(scope="session")
-def package_path(tmp_path_factory):
-    """A copy, because another pytest-xdist worker may build the package again."""
-    with open(REPOSITORY / "build/package.lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        output = subprocess.check_output([REPOSITORY / "scripts/package"], text=True)
-        path = REPOSITORY / output.splitlines()[-1]
-        return shutil.copy(path, tmp_path_factory.mktemp("package"))
-
-
 @pytest.fixture
 def machines(package_path, cluster_directory):
     (rig_text,) = list_blocks("Describe the rig", "toml")
     addresses = {name: host["address"] for name, host in tomllib.loads(rig_text)["hosts"].items()}
-    create_bridge()
-    with ExitStack() as stack:
-        machines = {
-            name: stack.enter_context(closing(Machine(cluster_directory / name, address)))
-            for name, address in (addresses | {"operator": OPERATOR_ADDRESS}).items()
-        }
-        for machine in machines.values():
-            shutil.copy(package_path, machine.home_directory)
+    with create_fleet(cluster_directory, addresses, package_path) as machines:
         (machines["operator"].home_directory / "rig.toml").write_text(rig_text)
         yield machines
 
@@ -99,21 +77,6 @@ class CueSender:
             "request_id": f"cue-{number}",
             "actions": [action | {"asset": f"asset-{number % 7}"}],
         }
-
-
-def install_rig(machines):
-    operator = machines["operator"]
-    operator.run_script("".join(list_blocks("Describe the rig")))
-
-    def install_host(name):
-        machine = machines[name]
-        shutil.copytree(operator.home_directory / "hosts" / name, machine.home_directory / name)
-        machine.run_script("".join(list_blocks("Install each host")), HOST=name)
-
-    with ThreadPoolExecutor(2) as executor:
-        list(executor.map(install_host, machines.keys() - {"operator", *SINK_HOSTS}))
-        # The recording starts here, when the machines no longer compete for cores to install.
-        list(executor.map(install_host, SINK_HOSTS))
 
 
 def load_own_show(machines):
@@ -164,7 +127,7 @@ def test_rig_is_installed_and_repaired_under_load(machines):
         return operator.run_script(script, expected_status, CUELOCK_CLUSTER="hosts/operator")
 
     probe = create_probe()
-    install_rig(machines)
+    run_command("".join(list_blocks("Describe the rig") + list_blocks("Install the hosts")))
     run_command("cuelock status --wait redundant")
     wait_until(lambda: "verifying" not in run_command("cuelock media status"), "verified media")
     assert re.search(r"drill +passed", run_command(*list_blocks("Preflight")))
@@ -174,7 +137,7 @@ def test_rig_is_installed_and_repaired_under_load(machines):
         sender.wait_for_burst()
         run_command(*list_blocks("Take over and drain"))
         replace_hosts_under_load(machines, run_command, sender)
-        run_command(*list_blocks("Restart and upgrade"))
+        run_command(*list_blocks("Restart"))
         sender.wait_for_burst()
         expected_frames = dict(sender.assigned_frames)
         run_command(collect_block)
@@ -184,8 +147,9 @@ def test_rig_is_installed_and_repaired_under_load(machines):
     cues = map(json.loads, run_command("cuelock export cues tonight").splitlines())
     assert expected_frames.items() <= {(cue["request_id"], cue["assigned_frame"]) for cue in cues}
     load_own_show(machines)
-    run_command(*list_blocks("Change the rig"))
-    run_command("cuelock status --wait redundant --cluster hosts-2/operator")
+    assert "stopping for `cuelock restart`" in run_command(*list_blocks("Read the logs"))
+    run_command("".join(list_blocks("Back up and restore")))
+    assert "Stopped 11 of 11" in run_command(*list_blocks("Shut down"))
 
 
 def test_installed_package_runs_the_demo_as_an_ordinary_user(package_path, cluster_directory):

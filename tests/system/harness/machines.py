@@ -20,7 +20,7 @@ echo 'hosts: files dns' > /etc/nsswitch.conf
 echo 'nameserver 127.0.0.1' > /etc/resolv.conf
 mkdir /var/cache/debconf
 rm -f /var/lib/man-db/auto-update
-install "$1" /usr/local/sbin/systemctl
+install "$1" /usr/bin/systemctl
 echo ready
 exec cat
 """

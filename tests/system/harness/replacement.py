@@ -11,7 +11,7 @@ from .waiting import wait_until
 
 def get_maintenance_address(cluster, name):
     configuration = tomllib.loads((cluster.directory / "cluster.toml").read_text())
-    node = (configuration["nodes"] | configuration["spares"])[name]
+    node = (configuration["nodes"] | configuration.get("spares", {}))[name]
     return node["host"], node["cluster_port"] + 1
 
 

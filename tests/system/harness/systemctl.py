@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Replaces `systemctl enable --now`, `start` and `kill` on a test machine, which has no systemd.
+"""Replaces `systemctl` on a test machine, which has no systemd.
 
 It takes the command, the user, the limits and the file system sandbox from the installed unit file,
 and restarts nothing.
@@ -8,6 +8,7 @@ and restarts nothing.
 import configparser
 import os
 import resource
+import select
 import signal
 import subprocess
 import sys
@@ -15,6 +16,8 @@ from contextlib import suppress
 from pathlib import Path
 
 UNIT_PATH = Path("/usr/lib/systemd/system/cuelock@.service")
+WANTS_DIRECTORY = Path("/etc/systemd/system/multi-user.target.wants")
+PID_DIRECTORY = Path("/run/units")
 PROTECT_FUNCTION = "protect() { for path; do mount -o bind,ro $path $path; done; }"
 # The mounts that systemd.exec(5) describes, for the directories that tests use.
 SANDBOX_COMMANDS = {
@@ -40,20 +43,44 @@ def start_instance(instance):
     sandbox = ["unshare", "--mount", "sh", "-ec", script, "sandbox"]
     command = [*sandbox, *user, *service["ExecStart"].replace("%i", instance).split()]
     with open(f"/var/log/{instance}.log", "a") as log:
-        return subprocess.Popen(command, cwd="/", stdout=log, stderr=log).pid
+        options = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
+        return subprocess.Popen(command, cwd="/", start_new_session=True, **options).pid
 
 
-def run_verb(verb, *arguments):
-    for unit in arguments:
-        if unit == "--now":
-            continue
-        instance = unit.removeprefix("cuelock@").removesuffix(".service")
-        pid_path = Path(f"/run/{instance}.pid")
-        if verb == "kill":
-            os.kill(int(pid_path.read_text()), signal.SIGKILL)
-        else:
-            pid_path.write_text(str(start_instance(instance)))
+def wait_for_exit(pid_path, timeout_s=None):
+    """The machine's first process reaps no child, so the id of an ended process stays valid."""
+    return bool(select.select([os.pidfd_open(int(pid_path.read_text()))], [], [], timeout_s)[0])
+
+
+def list_running_units(pattern):
+    return [path for path in sorted(PID_DIRECTORY.glob(pattern)) if not wait_for_exit(path, 0)]
+
+
+def run_verb(verb, unit):
+    link_path = WANTS_DIRECTORY / unit
+    if verb == "enable" and not link_path.is_symlink():
+        link_path.symlink_to(UNIT_PATH)
+        print(f"Created symlink {link_path} → {UNIT_PATH}.", file=sys.stderr)
+    elif verb == "disable":
+        link_path.unlink()
+
+    if verb in ("enable", "start"):
+        if not list_running_units(unit):
+            instance = unit.removeprefix("cuelock@").removesuffix(".service")
+            (PID_DIRECTORY / unit).write_text(str(start_instance(instance)))
+    elif verb == "list-units":
+        for pid_path in list_running_units(unit):
+            print(pid_path.name)
+    else:
+        signals = {"kill": signal.SIGKILL, "stop": signal.SIGTERM, "disable": signal.SIGTERM}
+        for pid_path in list_running_units(unit):
+            os.kill(int(pid_path.read_text()), signals[verb])
+            wait_for_exit(pid_path)
 
 
 if __name__ == "__main__":
-    run_verb(*sys.argv[1:])
+    PID_DIRECTORY.mkdir(exist_ok=True)
+    WANTS_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    for argument in sys.argv[2:]:
+        if argument != "--now":
+            run_verb(sys.argv[1], argument.removesuffix(".service") + ".service")

@@ -49,7 +49,7 @@ TEST_F(Maintenance, RefusesAnotherKeyAnotherReceiverAndAnOversizedRequest) {
   EXPECT_FALSE(MaintenanceClient(other, kVoter).restart_process());
   EXPECT_FALSE(MaintenanceClient(config_, kVoter)
                    .propose_assignment({.spare = std::string(kMaxMaintenanceRequestBytes, 'x')}));
-  EXPECT_FALSE(server_.is_restart_requested());
+  EXPECT_FALSE(server_.get_stop_request());
   EXPECT_FALSE(server_.take_proposal());
 }
 

@@ -109,7 +109,7 @@ TEST_F(LocalClusterTest, NodeOutlivesItsStartingThreadAndDoesNotInheritBlockedSi
 
   wait_for_state(cluster->get_pid(voter).value(), WEXITED);
   EXPECT_THAT(cluster->reap_exited_nodes(),
-              ElementsAre(testing::FieldsAre(voter, "exited with status 3")));
+              ElementsAre(testing::FieldsAre(voter, "exited with status 3", 3)));
   EXPECT_EQ(cluster->get_pid(voter), std::nullopt);
 }
 

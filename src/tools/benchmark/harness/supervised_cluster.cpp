@@ -114,7 +114,7 @@ std::vector<double> SupervisedCluster::list_sink_cpu_shares() const {
 
 void SupervisedCluster::poll_cluster() {
   if (const auto exits = reap_exited_nodes(); !exits.empty()) {
-    const auto& [node, description] = exits.front();
+    const auto& [node, description, exit_status] = exits.front();
     throw std::runtime_error(fmt::format("{} {}; see {}", get_rig().get_node_name(node),
                                          description, get_log_path(node).string()));
   }
