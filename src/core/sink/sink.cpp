@@ -78,14 +78,14 @@ void Sink::handle_command(const Origin& origin, const SinkCommand& command) {
   const auto reply = control_.receive_command(origin.incarnation, command);
   if (is_storing_command()) return;
   // It precedes the answer, so that the operator's next status query shows the effect.
-  if (clock_.is_running()) send_status();
+  if (clock_.is_running()) send_status(list_status_receivers());
   context_.send_message(origin.node, reply);
 }
 
 std::vector<AttemptReply> Sink::take_replies() {
   if (is_storing_command()) return {};
   auto replies = control_.take_replies();
-  if (!replies.empty() && clock_.is_running()) send_status();
+  if (!replies.empty() && clock_.is_running()) send_status(list_status_receivers());
   return replies;
 }
 
@@ -145,9 +145,17 @@ void Sink::report_to_voters() {
   if (context_.check_interval(next_media_report_time_, kMediaReportInterval))
     media_table_.send_pages(list_status_receivers(), context_.rig.get_pair(context_.id));
   if (context_.check_interval(next_status_time_, kStatusInterval)) {
-    context_.multicast_message(list_status_receivers(), presenter_.make_output_report(),
-                               Delivery::kDeferred);
-    send_status();
+    // On hosts that stall, the status changes on every tick. Other pairs only display it.
+    auto receivers = list_status_receivers();
+    if (context_.now < other_pairs_status_time_ + (kStatusInterval / 2)) {
+      std::erase_if(receivers, [&rig = context_.rig, this](NodeId node) {
+        return rig.is_sink(node) && node != rig.get_partner_sink(context_.id);
+      });
+    } else {
+      other_pairs_status_time_ = context_.now;
+    }
+    context_.multicast_message(receivers, presenter_.make_output_report(), Delivery::kDeferred);
+    send_status(receivers);
   }
 }
 
@@ -175,10 +183,10 @@ SinkStatus Sink::make_status() const {
           log_.is_paired ? presenter_.get_first_presented_tick() : ShowFrame()};
 }
 
-void Sink::send_status() {
+void Sink::send_status(std::span<const NodeId> receivers) {
   auto status = make_status();
   reported_statuses_ = status.surfaces;
-  context_.multicast_message(list_status_receivers(), std::move(status));
+  context_.multicast_message(receivers, std::move(status));
 }
 
 std::vector<NodeId> Sink::list_status_receivers() const {

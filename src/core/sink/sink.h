@@ -47,7 +47,7 @@ class Sink final : public Node {
   void run_ticks(bool was_running);
   void report_to_voters();
   [[nodiscard]] SinkStatus make_status() const;
-  void send_status();
+  void send_status(std::span<const NodeId> receivers);
   [[nodiscard]] std::vector<NodeId> list_status_receivers() const;
   void merge_sink_statuses(ClusterStatus& status) const;
 
@@ -68,6 +68,7 @@ class Sink final : public Node {
   std::vector<SurfaceStatus> reported_statuses_;
   LocalTime next_media_report_time_ = kDistantPast;
   LocalTime next_status_time_ = kDistantPast;
+  LocalTime other_pairs_status_time_ = kDistantPast;
 };
 
 }  // namespace cuelock
