@@ -15,6 +15,7 @@ constexpr Duration kHealthTimeoutPerSurface = 200ms;
 /// A record is sent one tick early and stays in the status for one tick; the rest is margin.
 constexpr int kRecordExpiryTicks = 6;
 constexpr Duration kRigCheckInterval = 1s;
+constexpr Duration kMaxRigHealthAge = 2s;
 
 std::size_t count_standbys(const ClusterStatus& status) {
   return std::ranges::count_if(
@@ -141,20 +142,30 @@ void SupervisedCluster::print_status() {
       status->surfaces.size(), count_acknowledgements_()));
 }
 
-Result<ClusterStatus> SupervisedCluster::check_health() const {
+Result<ClusterStatus> SupervisedCluster::check_health() {
   const auto& rig = get_rig();
   std::vector<ClusterStatus> statuses;
   for (const NodeId node : rig.list_voters_and_sinks()) {
     auto status = client_.fetch_status(node);
     if (!status) return tl::unexpected(status.error());
+    const auto now = read_slewed_clock();
+    const auto is_recent = [&](LocalTime& time, bool is_present) {
+      if (is_present) time = now;
+      return is_present || (is_running_rig_ && time > now - kMaxRigHealthAge);
+    };
     const auto voter_count = status->healthy_voters.count();
-    const auto standby_count = count_standbys(*status);
-    if (!status->ready || !status->leader || voter_count < rig.voter_count ||
-        standby_count < rig.surfaces.size()) {
+    const bool has_voters = is_recent(voters_time_, voter_count >= rig.voter_count);
+    const bool has_sinks = is_recent(sinks_time_, status->has_redundant_sinks(rig));
+    std::size_t standby_count = 0;
+    for (std::size_t index = 0; index < status->surfaces.size(); ++index) {
+      const auto& surface = status->surfaces[index];
+      if (is_recent(standby_times_.at(index), surface.on_air && surface.standby)) ++standby_count;
+    }
+    if (!status->ready || !status->leader || !has_voters || standby_count < rig.surfaces.size()) {
       return make_error("{} reports ready={}, {} healthy voters and {} standbys",
                         rig.get_node_name(node), status->ready, voter_count, standby_count);
     }
-    if (!status->has_redundant_sinks(rig))
+    if (!has_sinks)
       return make_error("{} reports a sink that does not present", rig.get_node_name(node));
     // A leader that has just resumed can still report its old term.
     if (!rig.is_sink(node) && !statuses.empty() && status->term != statuses.front().term) {
