@@ -44,11 +44,12 @@ A profile of the receiving voter at 128 surfaces was flat, apart from one cost t
 | --- | --- | --- |
 | Before, five runs | 25 to 30% | 38 to 44% |
 | A copy has only the moves that no majority has, three runs | 26 to 29% | 32 to 35% |
-| And [its first transmission goes only to a majority](experiments/majority-level-copy.patch), two runs | 25 to 26% | 29 to 30% |
+| And its first transmission goes only to a majority, two runs | 25 to 26% | 29 to 30% |
 
 Both later rows also allocate less, and the last one divides less. A third pair of runs is omitted: its host stalled for 25 s and 1.9 s.
 
-The patch is not adopted yet. With it, seed 284 of the simulator takes another course and meets the open bug
+The last row was measured with every copy restricted. Now only those of 64 moves or more are, as the benchmark's: a smaller one is a single
+datagram, and four of them tolerate loss without a timeout. With every copy restricted, seed 284 of the simulator takes another course and meets the open bug
 [a load within a clock skip](bugs/load-within-clock-skip-loses-cue.md): cue 5 is loaded at frame 555, when the chase has run ahead to 567.
 
 **Starvation.** A cue takes 1,024 moves, and took the earliest. A desk sweeps in a fixed order, so the same faders could be left out for as long as

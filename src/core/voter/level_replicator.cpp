@@ -6,6 +6,8 @@ namespace {
 /// A sync can delay a GO, so it is only the fallback.
 constexpr Duration kCopyTimeout = 20ms;
 constexpr Duration kCleanupInterval = 1s;
+/// Fewer moves fit one datagram, which is cheap enough to send to every voter.
+constexpr std::size_t kMinLargeCopyMoveCount = 64;
 
 }  // namespace
 
@@ -24,6 +26,8 @@ void LevelReplicator::add_attempt(AttemptId attempt) {
   attempts_.push_back(
       {attempt, ++last_sequence_, context_.now + timeout, levels_.get_last_serial()});
   copy_timer_.reset();
+  // While an earlier attempt is unanswered, one of the usual receivers may have failed.
+  if (attempts_.size() == 1) is_copy_repeated_ = false;
 }
 
 void LevelReplicator::receive_copy(const Origin& origin, const LevelCopy& copy) {
@@ -60,8 +64,14 @@ void LevelReplicator::poll(Duration reply_timeout) {
   std::erase_if(voters, [&](NodeId voter) {
     return voter == context_.id || copied_sequences_[voter.value] == last_sequence_;
   });
-  context_.multicast_message(voters,
-                             LevelCopy{levels_.list_pending_moves(copied_serial_), last_sequence_});
+  auto moves = levels_.list_pending_moves(copied_serial_);
+  // A large copy first goes only to a majority, made of the voters that answered most recently.
+  if (!std::exchange(is_copy_repeated_, true) && moves.actions.size() >= kMinLargeCopyMoveCount) {
+    std::ranges::stable_sort(voters, std::greater{},
+                             [&](NodeId voter) { return copied_sequences_[voter.value]; });
+    voters.resize(copied_sequences_.size() / 2);
+  }
+  context_.multicast_message(voters, LevelCopy{std::move(moves), last_sequence_});
 }
 
 bool LevelReplicator::is_copied(std::int64_t sequence) const {

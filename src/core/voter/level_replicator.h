@@ -51,6 +51,7 @@ class LevelReplicator {
   /// A majority has received the moves up to this FaderMove::serial, so no copy repeats them.
   std::int64_t copied_serial_ = 0;
   RetransmissionTimer copy_timer_;
+  bool is_copy_repeated_ = false;
   LocalTime next_cleanup_time_ = kDistantPast;
 };
 
