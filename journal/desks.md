@@ -83,5 +83,8 @@ The cost is one log entry per voter and command. `scripts/simulate` does not gen
 | Past time tags shared a request, so voters with different wall clocks divided a bundle differently, and its later part could run twice. | A shared bundle is divided by time tag. |
 | The requests of one datagram had one hash, and matched by position. If one voter omitted the first, that was lost and the second could run twice. | The hash includes the time tag, or the MSC port and the index of the message. |
 
+A voter that started before its interface had an address sent no reply to a subnet broadcast. Linux had made the bound broadcast address the
+socket's source, so those replies now pass an empty `IP_PKTINFO`. The test had failed only when that voter was the leader; it now starts all voters so.
+
 Open: [a panic mutes](bugs/broadcast-panic-mutes.md), [a late copy fires](bugs/late-broadcast-copy-fires-again.md), and
 [a passed GO is lost](bugs/passed-broadcast-is-double-press.md).

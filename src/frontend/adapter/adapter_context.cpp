@@ -130,7 +130,6 @@ std::vector<const Socket*> AdapterContext::listen_for_datagrams(const InputEndpo
   for (const Ipv4Address address : config_.broadcast_addresses) {
     Socket& socket = add_handler(address);
     datagram_ports_.at({{address, endpoint.port}, 0})->is_shared = true;
-    // The kernel gives a reply from this socket the address of the outgoing interface.
     sockets.push_back(&socket);
     if (is_multicast_address(address)) {
       repeat_control_task(hub_, kGroupJoinInterval,

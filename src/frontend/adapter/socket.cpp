@@ -67,6 +67,16 @@ std::optional<ReceivedBytes> Socket::receive_bytes(std::span<char> buffer) {
                        from_native_address(sender)};
 }
 
+void Socket::send_from_outgoing_interface(std::string_view bytes, SocketAddress recipient) const {
+  auto native = to_native_address(recipient);
+  iovec payload{const_cast<char*>(bytes.data()), bytes.size()};
+  // An in_pktinfo of zeros replaces the bound address.
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in_pktinfo))> control{};
+  const msghdr message{&native, sizeof native, &payload, 1, control.data(), control.size()};
+  *CMSG_FIRSTHDR(&message) = {CMSG_LEN(sizeof(in_pktinfo)), IPPROTO_IP, IP_PKTINFO};
+  ::sendmsg(descriptor_.get(), &message, 0);
+}
+
 std::size_t Socket::send_bytes(std::string_view bytes, SocketAddress recipient) const {
   // TCP ignores the address.
   const auto native = to_native_address(recipient);

@@ -46,6 +46,9 @@ class Socket {
   [[nodiscard]] std::optional<ReceivedBytes> receive_bytes(std::span<char> buffer);
   /// Returns the number of bytes that the kernel took. UDP needs `recipient`.
   std::size_t send_bytes(std::string_view bytes, SocketAddress recipient = {}) const;
+  /// For a UDP socket on a broadcast address. If the host lacked that network when it was bound,
+  /// `send_bytes` would use the broadcast address as the source, and fail.
+  void send_from_outgoing_interface(std::string_view bytes, SocketAddress recipient) const;
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
 

@@ -239,8 +239,10 @@ void OscServer::send_message(const OscPeer& peer, const OscMessage& message,
   if (peer.connection_id != 0) return tcp_listener_.send_packet(peer.connection_id, packet);
   const auto* session = find_session(peer);
   const auto port = session != nullptr ? session->reply_port : context_.get_config().osc_reply_port;
-  udp_sockets_.at(peer.address_index)
-      ->send_bytes(packet, {peer.address.host, port != 0 ? port : peer.address.port});
+  const Socket& socket = *udp_sockets_.at(peer.address_index);
+  const SocketAddress recipient{peer.address.host, port != 0 ? port : peer.address.port};
+  if (peer.is_shared) return socket.send_from_outgoing_interface(packet, recipient);
+  socket.send_bytes(packet, recipient);
 }
 
 }  // namespace cuelock

@@ -85,11 +85,13 @@ def test_each_datagram_fires_once_with_one_reply_despite_one_faulty_voter(cluste
 def test_only_allowed_senders_are_heard_and_the_leader_answers_queries(cluster):
     other_host = "10.1.1.2"
     run_ip_commands([f"address add {other_host}/16 dev bridge1"])
-    # This voter joins the group once it has an address.
-    cluster.set_interface("voter-1", 1, is_up=False)
+    # The voters join the group, and can reply, once they have an address.
+    for voter in cluster.voters:
+        cluster.set_interface(voter, 1, is_up=False)
     cluster.client_network = 2
     start_show(cluster)
-    cluster.set_interface("voter-1", 1, is_up=True)
+    for voter in cluster.voters:
+        cluster.set_interface(voter, 1, is_up=True)
     for voter in cluster.voters:
 
         def is_dropped():
