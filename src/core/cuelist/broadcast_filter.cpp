@@ -18,7 +18,7 @@ BroadcastFilter::BroadcastFilter(const Rig& rig)
 
 std::optional<BroadcastFilter::Original> BroadcastFilter::parse_request(
     const StampedRequest& stamped) {
-  for (const auto prefix : {kSharedOscIdPrefix, kSharedMscIdPrefix}) {
+  for (const auto prefix : {kSharedOscIdPrefix, kSharedMscIdPrefix, kSharedDmxIdPrefix}) {
     const auto [hash, voter] = parse_broadcast_id(stamped.request.request_id, prefix);
     if (voter.size() != 1 || voter[0] < '0' || voter[0] > '9') continue;
     return Original{

@@ -15,6 +15,7 @@ inline constexpr std::string_view kBroadcastIdPrefix = "msc-broadcast-";
 /// For `control.broadcast_addresses`. BroadcastFilter finds these copies.
 inline constexpr std::string_view kSharedOscIdPrefix = "osc-shared-";
 inline constexpr std::string_view kSharedMscIdPrefix = "msc-shared-";
+inline constexpr std::string_view kSharedDmxIdPrefix = "dmx-shared-";
 
 struct BroadcastSource {
   /// Of the sender and the bytes. Empty if the request is not from a broadcast.

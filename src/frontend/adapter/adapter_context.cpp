@@ -102,8 +102,9 @@ AdapterContext::AdapterContext(ControlHub& hub, const ControlConfig& config,
 
 AdapterContext::~AdapterContext() = default;
 
-std::vector<const Socket*> AdapterContext::listen_for_datagrams(const InputEndpoint& endpoint,
-                                                                const DatagramHandler& handler) {
+std::vector<const Socket*> AdapterContext::listen_for_datagrams(
+    const InputEndpoint& endpoint, const DatagramHandler& handler,
+    std::vector<Ipv4Address> shared_addresses) {
   std::vector<const Socket*> sockets;
   const auto add_handler = [&](Ipv4Address host, int interface_index = 0) -> Socket& {
     const SocketAddress address{host, endpoint.port};
@@ -128,6 +129,9 @@ std::vector<const Socket*> AdapterContext::listen_for_datagrams(const InputEndpo
   }
   if (!endpoint.is_on_all_voters) return sockets;
   for (const Ipv4Address address : config_.broadcast_addresses) {
+    if (std::ranges::count(shared_addresses, address) == 0) shared_addresses.push_back(address);
+  }
+  for (const Ipv4Address address : shared_addresses) {
     Socket& socket = add_handler(address);
     datagram_ports_.at({{address, endpoint.port}, 0})->is_shared = true;
     sockets.push_back(&socket);

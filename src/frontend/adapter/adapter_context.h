@@ -39,9 +39,11 @@ class AdapterContext {
   [[nodiscard]] IgnoredGos& get_ignored_gos() { return ignored_gos_; }
 
   /// Returns the sockets on this voter's addresses, and then those on the broadcast addresses if
-  /// all voters have `endpoint`. Throws std::system_error if it cannot bind.
+  /// all voters have `endpoint`. `shared_addresses` are added to those. Throws std::system_error if
+  /// it cannot bind.
   std::vector<const Socket*> listen_for_datagrams(const InputEndpoint& endpoint,
-                                                  const DatagramHandler& handler);
+                                                  const DatagramHandler& handler,
+                                                  std::vector<Ipv4Address> shared_addresses = {});
   void listen_for_midi(const std::filesystem::path& path, MidiHandler handler);
   /// The console at `address`. If that is not allowed, it logs a warning and returns nothing.
   [[nodiscard]] std::optional<std::string> admit_sender(Ipv4Address address);

@@ -276,7 +276,7 @@ ControlConfig read_control_config(const TableReader& root, const ClusterConfig& 
   if (!root.contains("control")) return config;
   const auto table = root.get_table("control");
   table.reject_unknown_keys({"allowed_sources", "consoles", "osc_reply_port", "floating_addresses",
-                             "broadcast_addresses", "msc", "timecode"});
+                             "broadcast_addresses", "msc", "timecode", "dmx"});
   if (table.contains("allowed_sources"))
     config.allowed_sources = read_subnets(table, "allowed_sources");
   if (table.contains("consoles"))
@@ -292,6 +292,7 @@ ControlConfig read_control_config(const TableReader& root, const ClusterConfig& 
         std::ranges::count(config.timecode_readers, reader.source, &TimecodeReaderConfig::source);
     config.timecode_readers.push_back(std::move(reader));
   }
+  config.dmx_universes = read_dmx_config(table);
   return config;
 }
 

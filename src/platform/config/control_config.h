@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "config/dmx_config.h"
 
 namespace cuelock {
 
@@ -94,6 +95,8 @@ struct ControlConfig {
   std::vector<Ipv4Address> broadcast_addresses;
   std::vector<MscInputConfig> msc_inputs;
   std::vector<TimecodeReaderConfig> timecode_readers;
+  /// Every voter receives these.
+  std::vector<DmxUniverse> dmx_universes;
 
   /// The Request::console of a sender, or nothing if `address` is not allowed.
   [[nodiscard]] std::optional<std::string> find_console(Ipv4Address address) const;

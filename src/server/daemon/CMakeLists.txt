@@ -1,3 +1,3 @@
 cuelock_add_component(daemon DEPENDS
-  cuelock_maintenance cuelock_msc cuelock_osc cuelock_timecode
+  cuelock_maintenance cuelock_msc cuelock_osc cuelock_timecode cuelock_dmx
   cuelock_http cuelock_player cuelock_runtime cuelock_sink cuelock_transfer cuelock_voter)

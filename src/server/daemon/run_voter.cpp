@@ -4,6 +4,7 @@
 #include "daemon/media_name_loader.h"
 #include "daemon/roles.h"
 #include "daemon/sync_monitor.h"
+#include "dmx/dmx_inputs.h"
 #include "msc/msc_inputs.h"
 #include "osc/osc_server.h"
 #include "runtime/file_disk.h"
@@ -89,6 +90,7 @@ void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& l
   OscServer osc(adapters, node.osc_port);
   open_msc_inputs(adapters);
   const TimecodeReaders timecode_readers(adapters);
+  open_dmx_inputs(adapters);
   const ControlThread control_thread(hub);
 
   SyncMonitor sync_monitor(config.get_budget_path(), disk);

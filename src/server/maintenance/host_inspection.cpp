@@ -168,6 +168,11 @@ std::uint64_t hash_control(const ClusterConfig& config) {
         fmt::format("{} {} {:?} {} {} {} {}", format_input(input), static_cast<int>(protocol),
                     source, stream_id, audio.sample_rate, audio.channel_count, audio.channel_index);
   }
+  for (const auto& [protocol, number, fixtures] : control.dmx_universes) {
+    text += fmt::format("\ndmx {} {}", static_cast<int>(protocol), number);
+    for (const auto& [offset, surfaces, layer] : fixtures)
+      text += fmt::format(" {} {:?} {}", offset, surfaces, layer);
+  }
   return hash_bytes(text);
 }
 

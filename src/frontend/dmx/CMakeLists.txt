@@ -1,0 +1,1 @@
+cuelock_add_component(dmx DEPENDS cuelock_adapter cuelock_timeline)

@@ -1,0 +1,85 @@
+"""Every voter receives a desk's DMX, over a bridge."""
+
+import signal
+import zipfile
+from contextlib import closing
+from xml.etree import ElementTree
+
+import pytest
+
+from harness import dmx
+from harness.cluster import REPOSITORY
+from harness.desks import Desk, DeskCluster
+from harness.waiting import wait_until
+
+BROADCAST_HOST = "10.1.255.255"
+
+
+class DmxDesk(Desk):
+    """Sends the master, and then layers 0 and 1 of all surfaces."""
+
+    def __init__(self, cluster, protocol):
+        super().__init__(BROADCAST_HOST if protocol == "artnet" else "239.255.1.2")
+        self.cluster = cluster
+        self.protocol = protocol
+        self.sequence = 0
+
+    def send_channels(self, channels):
+        self.sequence = self.sequence % 255 + 1
+        if self.protocol == "artnet":
+            packet, port = dmx.encode_art_dmx(258, channels, self.sequence), dmx.ARTNET_PORT
+        else:
+            packet, port = dmx.encode_sacn(258, channels, self.sequence), dmx.SACN_PORT
+        self.sendto(packet, (self.destination_host, port))
+
+    def send_clips(self, clips, voter, level=65535):
+        """Repeats the packet until `voter` shows its effect."""
+        channels = b"\xff\xff" + b"".join(dmx.encode_layer(clip, level) for clip in clips)
+
+        def has_effect():
+            self.send_channels(channels)
+            _, body = self.cluster.send_http_request(voter, "GET", "/v1/layers")
+            layers = body["surfaces"][-1]["layers"] if "surfaces" in body else []
+            shown = [(layer["asset"], round(layer["level"] * 65535)) for layer in layers]
+            return shown == [(f"asset-{clip}", level) for clip in clips]
+
+        wait_until(has_effect, f"the clips {clips} at the level {level} on {voter}")
+
+
+@pytest.mark.parametrize("protocol", ["artnet", "sacn"])
+def test_each_change_fires_once_through_a_failed_and_a_restarted_voter(cluster_directory, protocol):
+    patch = f"protocol = '{protocol}', universe = 258, surfaces = 'all'"
+    with closing(DeskCluster(cluster_directory)) as cluster, DmxDesk(cluster, protocol) as desk:
+        cluster.start_desk_show(
+            f"""broadcast_addresses = ['{BROADCAST_HOST}']
+            dmx = [{{{patch}, address = 1, master = true}},
+                   {{{patch}, address = 3, layer_count = 2}}]"""
+        )
+        leader, _, observer = cluster.list_voters_leader_first()
+        desk.send_clips([1, 2], observer)
+        desk.send_clips([1, 2], observer, level=1000)
+        desk.send_clips([3, 1], observer, level=2000)
+        cluster.end_nodes([leader], signal.SIGKILL)
+        desk.send_clips([2, 3], observer, level=3000)
+        cluster.start_nodes([leader])
+        # The restarted voter's first packet differs from all that it knows.
+        desk.send_clips([2, 3], leader, level=4000)
+        desk.send_clips([2, 1], leader, level=5000)
+        cues = cluster.finish_show()
+    plays = [[a["asset"][-1] for a in cue["actions"] if a["type"] == "play"] for cue in cues]
+    assert ["".join(assets) for assets in plays if assets] == ["12", "31", "23", "1"]
+    actions = cues[plays.index(["3", "1"])]["actions"]
+    assert [action["type"] for action in actions] == ["play", "play", "level", "level"]
+
+
+def test_fixture_file_has_the_channels_of_each_mode():
+    with zipfile.ZipFile(REPOSITORY / "examples/Cuelock@Layer.gdtf") as archive:
+        description = ElementTree.fromstring(archive.read("description.xml"))
+    offsets = {
+        mode.get("Name"): [channel.get("Offset") for channel in mode.iter("DMXChannel")]
+        for mode in description.iter("DMXMode")
+    }
+    assert offsets == {"Layer": ["1,2", "3,4", "5", "6", "7"], "Master": ["1,2"]}
+    transport = description.find(".//DMXChannel[@Offset='5']")
+    sets = [(entry.get("Name"), entry.get("DMXFrom")) for entry in transport.iter("ChannelSet")]
+    assert sets == [("Play", "0/1"), ("Pause", "85/1"), ("Stop", "170/1")]
