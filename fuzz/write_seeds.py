@@ -64,7 +64,9 @@ SEEDS = {
         for number in range(1, 40)
     ],
     "cue_sheet": CUE_SHEETS,
-    "dmx": [encode(1, bytes([1, 2, 0, 1, 90, 0, 5]), 1) for encode in (encode_art_dmx, encode_sacn)],
+    "dmx": [
+        encode(1, bytes([1, 2, 0, 1, 90, 0, 5]), 1) for encode in (encode_art_dmx, encode_sacn)
+    ],
     "ltc": [encode_ltc(0, 3), b"RIFF\0\0\0\0WAVEfmt " + WAV_FORMAT + b"data" + bytes(range(68))],
     "msc": [
         bytes.fromhex("f07f7f0201 04 0000050000 352e31 00 31 f7 f07f000230 06 01007f7f f7"),

@@ -59,6 +59,7 @@ interface TimecodeStatus {
   state: "rolling" | "freewheeling" | "stopped" | "lost";
   position: string;
   rate: string;
+  rank: number;
 }
 
 interface SinkStatus {
@@ -90,6 +91,8 @@ interface Status {
   state?: "leader" | "follower" | "recovering";
   show?: { name: string; log_index: number; lists: ListStatus[] };
   paused?: boolean;
+  panicked?: boolean;
+  refused_go?: CommandResult | null;
   chase_armed?: boolean;
   performance?: { number: number; name: string; running: boolean };
   timecode?: TimecodeStatus[];
@@ -101,6 +104,7 @@ interface ShowCue {
   pre_wait_frames: number;
   continuation: "none" | "auto_continue" | "auto_follow";
   timecode: string | null;
+  disabled?: boolean;
 }
 
 interface Show {
@@ -108,13 +112,26 @@ interface Show {
 }
 
 interface LayerState {
+  layer: number;
   asset: string | null;
+  position_frames: number;
   remaining_frames: number | null;
+  opacity: number;
+  level: number;
   paused: boolean;
 }
 
+interface ActiveCue {
+  list: string;
+  cue_number: string;
+  state: "running" | "waiting";
+  remaining_frames: number | null;
+}
+
 interface Layers {
-  surfaces: { layers: LayerState[] }[];
+  show_frame: number;
+  cues: ActiveCue[];
+  surfaces: { master: number; layers: LayerState[] }[];
 }
 
 interface CommandResult {
@@ -134,6 +151,7 @@ interface Decision extends CommandResult {
   log_index: number;
   console: string;
   verb: string | null;
+  description?: string;
 }
 
 interface NodeResponse {

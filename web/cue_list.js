@@ -2,6 +2,7 @@ import {
   bindSingleClick,
   findChildIndex,
   getElement,
+  isFormControl,
   renderChildren,
   setAttribute,
   setEnabled,
@@ -57,13 +58,21 @@ export class CueList {
   #requestRender;
   #scroller;
   #decisionLog;
+  #activity;
+  /**
+   * The number of the cue that this page has just edited.
+   * @type {string | undefined}
+   */
+  #editedNumber;
 
   /**
    * @param {import("./command_sender.js").CommandSender} sender
    * @param {import("./decision_log.js").DecisionLog} decisionLog
+   * @param {import("./cue_activity.js").CueActivity} activity
    * @param {() => void} requestRender
    */
-  constructor(sender, decisionLog, requestRender) {
+  constructor(sender, decisionLog, activity, requestRender) {
+    this.#activity = activity;
     this.#sender = sender;
     this.#requestRender = requestRender;
     this.#decisionLog = decisionLog;
@@ -79,6 +88,7 @@ export class CueList {
     getElement("cues").addEventListener("click", (event) => {
       const rowIndex = findChildIndex(getElement("cues"), event);
       if (rowIndex >= 0) this.#selectedIndex = this.#scroller.getFirstIndex() + rowIndex;
+      this.#editedNumber = undefined;
       requestRender();
     });
     document.addEventListener("keydown", (event) => {
@@ -110,6 +120,25 @@ export class CueList {
     return { ...list, playhead_index: index, next_cue: this.#cues?.[index] ?? null };
   }
 
+  getSelectedCue() {
+    return this.#cues?.[this.#selectedIndex];
+  }
+
+  /**
+   * Keeps the cue selected through show loads, until the selection or the playhead moves.
+   * @param {string} number
+   */
+  selectAfterLoad(number) {
+    this.#editedNumber = number;
+    this.#selectEditedCue();
+  }
+
+  #selectEditedCue() {
+    const number = this.#editedNumber;
+    const index = number === undefined ? -1 : this.#cues?.findIndex((cue) => cue.number === number);
+    if (index !== undefined && index >= 0) this.#selectRow(index);
+  }
+
   /**
    * The command is refused unless the displayed show is still loaded.
    * @param {string} name
@@ -127,10 +156,11 @@ export class CueList {
 
   /**
    * @param {Status} status
+   * @param {Rig} rig
    * @param {Show | null} show
    * @param {import("./main.js").Permissions} permissions
    */
-  render(status, show, permissions) {
+  render(status, rig, show, permissions) {
     const lists = status.show?.lists ?? [];
     // Only in shows of one list is it certain which list replaces a renamed one.
     if (lists.length === 1 && this.#lists.length <= 1) this.#listName = lists[0].name;
@@ -149,13 +179,15 @@ export class CueList {
       // Another console's GO must not change the cue that the operator has selected for Go to.
       const followsPlayhead =
         cues !== this.#cues || this.#selectedIndex === this.#clampIndex(this.#playheadIndex);
+      if (cues === this.#cues) this.#editedNumber = undefined;
       this.#cues = cues;
       this.#playheadIndex = playheadIndex;
       this.#scroller.setRowCount(cues?.length ?? 0);
       if (followsPlayhead) this.#selectRow(playheadIndex);
       else this.#scroller.revealRow(this.#clampIndex(playheadIndex));
+      this.#selectEditedCue();
     }
-    this.#renderRows(cues ?? []);
+    this.#renderRows(cues ?? [], rig);
 
     const selectedCue = cues?.[this.#selectedIndex];
     for (const button of [getElement("set-playhead"), getElement("goto")]) {
@@ -164,13 +196,15 @@ export class CueList {
     }
   }
 
-  /** @param {ShowCue[]} cues */
-  #renderRows(cues) {
+  /** @param {ShowCue[]} cues @param {Rig} rig */
+  #renderRows(cues, rig) {
     const firstIndex = this.#scroller.getFirstIndex();
     const visibleCues = cues.slice(firstIndex, firstIndex + this.#scroller.getPageSize() + 1);
+    const numberLength = Math.max(3, ...visibleCues.map(({ number }) => number.length));
+    getElement("cue-panel").style.setProperty("--number-width", `${numberLength * 0.72}rem`);
     renderChildren(getElement("cues"), visibleCues, (row, cue, rowIndex) => {
       const index = firstIndex + rowIndex;
-      const [number, label, trigger, requested, assigned] = row.children;
+      const [number, label, trigger, state, assigned] = row.children;
       const decision = this.#decisionLog.findDecision(this.#listName, cue.number, this.#showIndex);
       setAttribute(row, "aria-current", index === this.#playheadIndex);
       setAttribute(row, "aria-selected", index === this.#selectedIndex);
@@ -178,7 +212,16 @@ export class CueList {
       setText(label, cue.label);
       setAttribute(label, "title", cue.label);
       setText(trigger, formatTrigger(cue, cues[index - 1]));
-      setText(requested, decision?.requested_frame || "");
+      setAttribute(row, "data-disabled", Boolean(cue.disabled));
+      const activity = this.#activity.describeCue(
+        this.#listName,
+        cue.number,
+        rig.frames_per_second,
+      );
+      setIndication(
+        state,
+        activity ?? { severity: "inactive", text: cue.disabled ? "disabled" : "" },
+      );
       setIndication(assigned, decision ? describeResult(decision) : { severity: "ok", text: "" });
     });
   }
@@ -196,8 +239,7 @@ export class CueList {
 
   /** @param {KeyboardEvent} event */
   #moveSelection(event) {
-    if (event.defaultPrevented || event.shiftKey || event.target instanceof HTMLInputElement)
-      return;
+    if (event.defaultPrevented || event.shiftKey || isFormControl(event.target)) return;
     const pageSize = this.#scroller.getPageSize();
     const step = {
       ArrowUp: -1,
@@ -209,6 +251,7 @@ export class CueList {
     }[event.key];
     if (!step) return;
     event.preventDefault();
+    this.#editedNumber = undefined;
     this.#selectRow(this.#selectedIndex + step);
   }
 }

@@ -80,3 +80,8 @@ export function bindSingleClick(id, handleClick) {
     if (event.detail <= 1) handleClick();
   });
 }
+
+/** @param {EventTarget | null} target */
+export function isFormControl(target) {
+  return target instanceof Element && target.matches("input, textarea, select");
+}

@@ -1,5 +1,6 @@
 // The line beside GO, which reports this console's commands.
 
+import { removeShellAdvice } from "./advice.js";
 import { getElement, setAttribute, setIndication } from "./dom.js";
 import { describeResult } from "./format.js";
 
@@ -26,7 +27,10 @@ export async function reportCommand(name, pendingResult) {
     showFeedback(severity, `${subject}: ${result.assigned_frame ? "frame " : ""}${text}`);
   } else {
     const reason = result.reason ? `: ${text}` : "";
-    showFeedback(severity, `${subject} ${result.status}${reason}. ${result.message}`);
+    showFeedback(
+      severity,
+      `${subject} ${result.status}${reason}. ${removeShellAdvice(result.message ?? "")}`,
+    );
   }
   return result;
 }

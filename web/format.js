@@ -4,6 +4,16 @@ export function formatMilliseconds(nanoseconds, digitCount) {
 }
 
 /**
+ * Gives "1:05", rounded up.
+ * @param {number} frameCount
+ * @param {number} framesPerSecond
+ */
+export function formatCountdown(frameCount, framesPerSecond) {
+  const seconds = Math.ceil(frameCount / framesPerSecond);
+  return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
+}
+
+/**
  * Gives "no quorum" for "no_quorum".
  * @param {string} code
  */

@@ -3,6 +3,8 @@ import { formatMilliseconds } from "./format.js";
 
 /** A cue that is released closer than this to its cutoff was nearly deferred. */
 const LOW_MARGIN_NS = 3e6;
+/** A timecode reader from this rank is the internal clock of a voter. */
+const FIRST_INTERNAL_RANK = 1000;
 
 /** @type {Record<TimecodeStatus["state"], Severity>} */
 const TIMECODE_SEVERITIES = {
@@ -12,10 +14,14 @@ const TIMECODE_SEVERITIES = {
   lost: "error",
 };
 
-/** @param {Status} status @param {boolean} isMoving @returns {Indication} */
-function describeCluster(status, isMoving) {
+/** @typedef {{isMoving: boolean, isPanicked: boolean}} StageState */
+
+/** @param {Status} status @param {StageState} stage @returns {Indication} */
+function describeCluster(status, { isMoving, isPanicked }) {
+  if (!status.presenting) return { severity: "error", text: "Stage dark" };
   if (!status.ready) return { severity: "error", text: "Not ready" };
   if (status.muted) return { severity: "error", text: "Muted" };
+  if (isPanicked) return { severity: "error", text: "Panic" };
   // A cue that starts during a pause plays.
   if (status.paused) return { severity: "warning", text: isMoving ? "Partly paused" : "Paused" };
   if (!status.redundant) return { severity: "warning", text: "Not redundant" };
@@ -33,7 +39,7 @@ function renderTimecode(status, show, list) {
     source
       ? {
           severity: TIMECODE_SEVERITIES[source.state],
-          text: `${source.source} ${source.rate} ${source.state}`,
+          text: `${source.rank < FIRST_INTERNAL_RANK ? source.source : "Internal"} ${source.rate} ${source.state}`,
         }
       : { severity: "inactive", text: "No timecode" },
   );
@@ -47,12 +53,12 @@ function renderTimecode(status, show, list) {
  * @param {Status} status
  * @param {Rig} rig
  * @param {Show | null} show
- * @param {boolean} isMoving
+ * @param {StageState} stage
  * @param {ListStatus} [list]
  */
-export function renderHeader(status, rig, show, isMoving, list) {
+export function renderHeader(status, rig, show, stage, list) {
   setText(getElement("show-name"), status.show?.name || "Cuelock");
-  setIndication(getElement("cluster-state"), describeCluster(status, isMoving));
+  setIndication(getElement("cluster-state"), describeCluster(status, stage));
   setText(getElement("show-frame"), status.show_frame ?? "–");
   setText(getElement("active-node"), status.node);
   renderTimecode(status, show, list);

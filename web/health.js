@@ -1,5 +1,6 @@
 // The alarms, the recovery progress and the table of voters and sinks.
 
+import { describeAlarm } from "./advice.js";
 import { isWorkingSink } from "./cluster_connection.js";
 import {
   getElement,
@@ -30,21 +31,40 @@ const WARNING_CODES = new Set([
 
 /** @typedef {import("./cluster_connection.js").ClusterConnection} ClusterConnection */
 
-/** @param {Status} status */
-function renderAlarms(status) {
+/**
+ * Only the voter that received a GO may know that it failed.
+ * @param {Status} status
+ * @param {Status[]} nodeStatuses
+ */
+function listAlarms(status, nodeStatuses) {
+  /** @param {{code: string}} alarm */
+  const isFailedGo = ({ code }) => code === "go_refused";
+  if (status.alarms.some(isFailedGo)) return status.alarms;
+  const voter = nodeStatuses.find(
+    ({ node, alarms, refused_go }) =>
+      node !== status.node && alarms.some(isFailedGo) && !refused_go?.log_index,
+  );
+  const failedGos = voter?.alarms.filter(isFailedGo) ?? [];
+  return [
+    ...status.alarms,
+    ...failedGos.map(({ code, message }) => ({ code, message: `${voter?.node}: ${message}` })),
+  ];
+}
+
+/** @param {Status} status @param {Rig} rig @param {Status[]} nodeStatuses */
+function renderAlarms(status, rig, nodeStatuses) {
   /** @param {{code: string}} alarm */
   const isWarning = (alarm) => WARNING_CODES.has(alarm.code);
-  const alarms = [
-    ...status.alarms.filter((alarm) => !isWarning(alarm)),
-    ...status.alarms.filter(isWarning),
-  ];
+  const alarms = [...listAlarms(status, nodeStatuses)].sort(
+    (left, right) => Number(isWarning(left)) - Number(isWarning(right)),
+  );
   setText(getElement("alarm-count"), alarms.length > 0 ? `${alarms.length} active` : "");
   setVisible(getElement("no-alarms"), alarms.length === 0);
   renderChildren(getElement("alarms"), alarms, (item, alarm) => {
     const severity = isWarning(alarm) ? "warning" : "error";
     const [code, message] = item.querySelectorAll("summary > *");
     setIndication(code, { severity, text: formatCode(alarm.code) });
-    setText(message, alarm.message);
+    setText(message, describeAlarm(alarm, status, rig));
   });
 }
 
@@ -124,9 +144,7 @@ export function renderHealth(status, rig, connection) {
       node ? { severity: "ok", text: node } : { severity: "inactive", text: "Spare" },
     );
   });
-  renderAlarms(status);
-  renderRecovery(
-    status,
-    nodes.flatMap(({ nodeStatus }) => nodeStatus ?? []),
-  );
+  const nodeStatuses = nodes.flatMap(({ nodeStatus }) => nodeStatus ?? []);
+  renderAlarms(status, rig, nodeStatuses);
+  renderRecovery(status, nodeStatuses);
 }

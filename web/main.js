@@ -1,5 +1,6 @@
 import { ClusterConnection } from "./cluster_connection.js";
 import { CommandSender } from "./command_sender.js";
+import { CueActivity } from "./cue_activity.js";
 import { CueList } from "./cue_list.js";
 import { DecisionLog } from "./decision_log.js";
 import {
@@ -17,8 +18,11 @@ import { loadIdentity, reloadWithToken } from "./identity.js";
 import { bindShortcuts } from "./keyboard.js";
 import { LayerCache } from "./layer_cache.js";
 import { PerformanceControls } from "./performance_controls.js";
+import { RehearsalClock } from "./rehearsal_clock.js";
 import { guardReloads } from "./reload_guard.js";
 import { ShowCache } from "./show_cache.js";
+import { ShowEditor } from "./show_editor.js";
+import { StageBanner } from "./stage_banner.js";
 import { SurfaceInspector } from "./surface_inspector.js";
 import { SurfaceWall } from "./surface_wall.js";
 import { Transport } from "./transport.js";
@@ -48,7 +52,7 @@ function renderStaleness(connection) {
     connection.status
       ? `No node has answered for ${Math.floor(connection.getStatusAge() / 1000)} s. ` +
           "The show may still be running. Check this device's network link."
-      : "No connection. Open exactly the address that `cuelock nodes` prints.",
+      : "No connection. Open the page at the address of a voter, exactly as the cluster has it.",
   );
 }
 
@@ -64,6 +68,7 @@ function startConsole(token, consoleName) {
     handleDecisions: (decisions) => {
       sender.handleDecisions(decisions);
       decisionLog.addDecisions(decisions);
+      cueActivity.addDecisions(decisions);
       requestRender();
     },
     handleUnauthorized: () => {
@@ -76,7 +81,11 @@ function startConsole(token, consoleName) {
   const showCache = new ShowCache();
   const layerCache = new LayerCache();
   const decisionLog = new DecisionLog();
-  const cueList = new CueList(sender, decisionLog, requestRender);
+  const cueActivity = new CueActivity();
+  const cueList = new CueList(sender, decisionLog, cueActivity, requestRender);
+  const editor = new ShowEditor(connection, cueList, requestRender);
+  const rehearsalClock = new RehearsalClock(connection, cueList);
+  const stageBanner = new StageBanner();
   const wall = new SurfaceWall(requestRender);
   const inspector = new SurfaceInspector(sender);
   const transport = new Transport(sender, cueList);
@@ -92,13 +101,24 @@ function startConsole(token, consoleName) {
       const show = showCache.getShow(connection);
       setAttribute(document.body, "data-access", welcome.access);
       setText(getElement("access"), welcome.access === "operator" ? "Operator" : "View only");
-      cueList.render(status, show, permissions);
-      wall.render(status, layerCache.getDescriptions(connection, welcome.rig));
-      inspector.render(status, welcome.rig, wall.selectedIndex, permissions);
+      const layers = layerCache.getLayers(connection);
+      cueActivity.observeLayers(layers);
+      cueList.render(status, welcome.rig, show, permissions);
+      editor.render(permissions);
+      rehearsalClock.render(show, cueList.getList(), permissions);
+      wall.render(status, welcome.rig, layers);
+      inspector.render(status, welcome.rig, wall.selectedIndex, layers, permissions);
+      stageBanner.render(status, welcome.rig, layers);
       transport.render(status, permissions);
       performanceControls.render(status, permissions);
-      decisionLog.render();
-      renderHeader(status, welcome.rig, show, wall.isMoving, cueList.getList());
+      decisionLog.render(status);
+      renderHeader(
+        status,
+        welcome.rig,
+        show,
+        { isMoving: wall.isMoving, isPanicked: stageBanner.isPanicked },
+        cueList.getList(),
+      );
       renderHealth(status, welcome.rig, connection);
     }
     renderStaleness(connection);

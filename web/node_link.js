@@ -4,6 +4,8 @@ const STATUS_TIMEOUT_MS = 500;
 const CONNECTION_TIMEOUT_MS = 10_000;
 const RECONNECT_INTERVAL_MS = 1000;
 const POLL_INTERVAL_MS = 2000;
+/** The largest show loads within a few seconds. */
+const FETCH_TIMEOUT_MS = 30_000;
 /** An upper bound on the relative rate of two clocks. */
 const MAX_CLOCK_DRIFT = 0.001;
 
@@ -58,13 +60,13 @@ export class NodeLink {
   #nextActionTime = 0;
   /** Since when the node is not among its own `healthy_voters`; Infinity while it is. */
   #unhealthyTime = -Infinity;
-  #url;
+  #httpUrl;
   #token;
   #listener;
 
   /** @param {string} httpUrl @param {string} token @param {LinkListener} listener */
   constructor(httpUrl, token, listener) {
-    this.#url = `${httpUrl.replace(/^http/, "ws")}/v1/websocket`;
+    this.#httpUrl = httpUrl;
     this.#token = token;
     this.#listener = listener;
   }
@@ -124,6 +126,28 @@ export class NodeLink {
     return response?.status === 200 ? response : null;
   }
 
+  /**
+   * For show files, which the WebSocket does not carry. Resolves to null if there is no answer.
+   * @param {string} path
+   * @param {string} [body] Makes it a POST.
+   */
+  async fetchText(path, body) {
+    const controller = new AbortController();
+    setTimeout(() => controller.abort(), FETCH_TIMEOUT_MS);
+    try {
+      const response = await fetch(this.#httpUrl + path, {
+        method: body === undefined ? "GET" : "POST",
+        headers: { Authorization: `Bearer ${this.#token}` },
+        body,
+        cache: "no-store",
+        signal: controller.signal,
+      });
+      return { ok: response.ok, text: await response.text() };
+    } catch {
+      return null;
+    }
+  }
+
   /** @param {object} fields @returns {Promise<NodeResponse | null>} */
   #sendRequest(fields) {
     const id = this.#nextId++;
@@ -138,7 +162,7 @@ export class NodeLink {
 
   #openSocket() {
     this.#waitStart = performance.now();
-    this.#socket = new WebSocket(this.#url);
+    this.#socket = new WebSocket(`${this.#httpUrl.replace(/^http/, "ws")}/v1/websocket`);
     this.#socket.onopen = () => this.#sendMessage({ type: "authenticate", token: this.#token });
     this.#socket.onmessage = (event) => this.#handleMessage(JSON.parse(event.data));
     this.#socket.onclose = () => this.#closeSocket();

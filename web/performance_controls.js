@@ -37,8 +37,8 @@ export class PerformanceControls {
     this.#sender = sender;
     const dialog = getDialog("performance-dialog");
     bindSingleClick("restore", () => this.#restoreOutputs());
-    bindSingleClick("performance", () => dialog.showModal());
-    bindSingleClick("new-performance", () => dialog.showModal());
+    bindSingleClick("performance", () => dialog.show());
+    bindSingleClick("new-performance", () => dialog.show());
     // During a show, Enter after a name must not move every playhead to the top.
     getInput("performance-name").addEventListener("keydown", (event) => {
       if (event.key === "Enter" && !this.#afterRestart) event.preventDefault();

@@ -1,9 +1,27 @@
-import { bindSingleClick, getElement, setEnabled, setIndication, setText } from "./dom.js";
+import {
+  bindSingleClick,
+  getElement,
+  setAttribute,
+  setEnabled,
+  setIndication,
+  setText,
+} from "./dom.js";
 import { reportCommand } from "./feedback.js";
-import { describeSurface, formatSlot } from "./format.js";
+import { describeSurface, formatCountdown, formatSlot } from "./format.js";
+import { describeLayer } from "./layer_cache.js";
 
 /** Indexed by slot. */
 const DRAIN_BUTTON_IDS = ["drain-a", "drain-b"];
+
+/** @param {Layers["surfaces"][number]} surface @param {number} framesPerSecond */
+function describeLayers({ master, layers }, framesPerSecond) {
+  const lines = [...layers].reverse().map((layer) => {
+    const position = formatCountdown(layer.position_frames, framesPerSecond);
+    const percent = Math.round(100 * layer.opacity * layer.level);
+    return `L${layer.layer} ${describeLayer(layer, framesPerSecond)} at ${position}, ${percent}%`;
+  });
+  return master < 1 ? [`Master ${Math.round(100 * master)}%`, ...lines] : lines;
+}
 
 /** The details and commands of the selected surface. A command names what its button showed. */
 export class SurfaceInspector {
@@ -36,9 +54,10 @@ export class SurfaceInspector {
    * @param {Status} status
    * @param {Rig} rig
    * @param {number} surfaceIndex
+   * @param {Layers | null} layers
    * @param {import("./main.js").Permissions} permissions
    */
-  render(status, rig, surfaceIndex, permissions) {
+  render(status, rig, surfaceIndex, layers, permissions) {
     const surface = status.surfaces[surfaceIndex];
     this.#surface = surface;
     this.#players = rig.surfaces[surfaceIndex].players;
@@ -52,6 +71,11 @@ export class SurfaceInspector {
             `sequence ${output.cue_sequence}`
         : "No player on air",
     );
+    const lines = layers
+      ? describeLayers(layers.surfaces[surfaceIndex], rig.frames_per_second)
+      : [];
+    setText(getElement("surface-layers"), lines.join(" · "));
+    setAttribute(getElement("surface-layers"), "title", lines.join("\n"));
     setEnabled(getElement("takeover"), permissions.sinkCommands && Boolean(surface.standby));
     for (const [slot, id] of DRAIN_BUTTON_IDS.entries()) {
       const verb = this.#isDrained(slot) ? "Undrain" : "Drain";

@@ -4,12 +4,14 @@
 import {
   findChildIndex,
   getElement,
+  getInput,
   renderChildren,
   setAttribute,
   setIndication,
   setText,
 } from "./dom.js";
 import { describeSurface, formatSlot } from "./format.js";
+import { describeLayer } from "./layer_cache.js";
 
 /**
  * From the most to the least detailed; panels.css hides the text that does not fit. Sizes are in CSS
@@ -18,7 +20,8 @@ import { describeSurface, formatSlot } from "./format.js";
 const TILE_STYLES = [
   { name: "full", minWidth: 112, minHeight: 54, gap: 5, inset: 21, barCount: 16 },
   { name: "small", minWidth: 72, minHeight: 44, gap: 3, inset: 18, barCount: 16 },
-  { name: "named", minWidth: 72, minHeight: 28, gap: 3, inset: 3, barCount: 16 },
+  { name: "named", minWidth: 84, minHeight: 28, gap: 3, inset: 3, barCount: 16 },
+  { name: "line", minWidth: 72, minHeight: 16, gap: 1, inset: 2, barCount: 16 },
   { name: "compact", minWidth: 22, minHeight: 16, gap: 2, inset: 2, barCount: 4 },
 ];
 const PREFERRED_ASPECT_RATIO = 16 / 9;
@@ -101,6 +104,7 @@ export class SurfaceWall {
   isMoving = false;
   /** @type {(FrameRecord | null)[]} */
   #outputs = [];
+  #searchText = "";
   #tiles = getElement("tiles");
   #canvas = /** @type {HTMLCanvasElement} */ (getElement("pictures"));
   #context = /** @type {CanvasRenderingContext2D} */ (this.#canvas.getContext("2d"));
@@ -120,6 +124,17 @@ export class SurfaceWall {
       this.#selectTile(findChildIndex(this.#tiles, event));
       requestRender();
     });
+    const search = getInput("surface-search");
+    search.addEventListener("input", () => {
+      this.#searchText = search.value.trim().toLowerCase();
+      const names = [...this.#tiles.children].map((tile) => tile.children[0].textContent ?? "");
+      const index = names.findIndex((name) => this.#matchesSearch(name));
+      if (this.#searchText && index >= 0) this.selectedIndex = index;
+      requestRender();
+    });
+    search.addEventListener("keydown", ({ key }) => {
+      if (key === "Enter") search.blur();
+    });
     this.#tiles.addEventListener("keydown", (event) => {
       const rowStep = this.#layout?.columnCount ?? 1;
       const step = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -rowStep, ArrowDown: rowStep }[
@@ -132,8 +147,13 @@ export class SurfaceWall {
     });
   }
 
-  /** @param {Status} status @param {string[][]} layers See LayerCache. */
-  render(status, layers) {
+  /** @param {string} name */
+  #matchesSearch(name) {
+    return name.toLowerCase().includes(this.#searchText);
+  }
+
+  /** @param {Status} status @param {Rig} rig @param {Layers | null} layers */
+  render(status, rig, layers) {
     this.#detectMotion(status.surfaces.map(({ output }) => output));
     this.#layout ??= this.#applyLayout(status.surfaces.length);
     const { tile, columnCount, columnPitch, rowPitch } = this.#layout;
@@ -141,7 +161,9 @@ export class SurfaceWall {
     this.#context.clearRect(0, 0, columnCount * columnPitch, this.#layout.rowCount * rowPitch);
     renderChildren(this.#tiles, status.surfaces, (element, surface, index) => {
       const indication = describeSurface(surface, status);
-      const clips = layers[index] ?? [];
+      const clips = (layers?.surfaces[index].layers ?? [])
+        .map((layer) => describeLayer(layer, rig.frames_per_second))
+        .reverse();
       this.#renderTile(element, surface, indication, index);
       setAttribute(element, "title", [`${surface.name}: ${indication.text}`, ...clips].join("\n"));
       if (!surface.output) return;
@@ -187,6 +209,7 @@ export class SurfaceWall {
     setText(epoch, surface.on_air ? `e${surface.epoch}` : "");
     setIndication(state, indication);
     setAttribute(element, "data-state", indication.severity);
+    setAttribute(element, "data-matches", this.#matchesSearch(surface.name));
     setAttribute(element, "aria-pressed", index === this.selectedIndex);
     setAttribute(element, "tabindex", index === this.selectedIndex ? 0 : -1);
   }

@@ -2,11 +2,18 @@
 
 import json
 import os
+import re
+import signal
 import socket
 import subprocess
+from contextlib import ExitStack, closing
+
+import pytest
 
 from harness.cluster import BINARY, REPOSITORY
-from harness.protocols import list_cue_numbers, list_final_levels
+from harness.desks import DESK_HOST, DeskCluster
+from harness.dmx import encode_layer
+from harness.protocols import iterate_in_real_time, list_cue_numbers, list_final_levels
 from harness.waiting import wait_until
 
 OLA_RPC_PORT = 9010
@@ -46,6 +53,14 @@ def run_node(script, *arguments):
     environment = os.environ | {"NODE_PATH": str(REPOSITORY / "build/clients/node_modules")}
     command = ["node", "--eval", script, *map(str, arguments)]
     return subprocess.check_output(command, env=environment, text=True, timeout=120)
+
+
+def start_olad(request, config_directory):
+    # olad refuses to run with user id 0.
+    options = ["--no-http", "--no-register-with-dns-sd", "--config-dir", config_directory]
+    daemon = subprocess.Popen(["unshare", "--map-user=1", "olad", *options])
+    request.addfinalizer(daemon.kill)
+    wait_until(lambda: socket.socket().connect_ex(("127.0.0.1", OLA_RPC_PORT)) == 0, "olad")
 
 
 def test_npm_osc_over_udp_and_slip(start_controlled_cluster):
@@ -91,11 +106,7 @@ def test_ola_timecode_broadcasts_at_each_rate(request, start_controlled_cluster,
         broadcast = "192.0.2.255"
         """
     )
-    # olad refuses to run with user id 0.
-    options = ["--no-http", "--no-register-with-dns-sd", "--config-dir", tmp_path / "ola"]
-    daemon = subprocess.Popen(["unshare", "--map-user=1", "olad", *options])
-    request.addfinalizer(daemon.kill)
-    wait_until(lambda: socket.socket().connect_ex(("127.0.0.1", OLA_RPC_PORT)) == 0, "olad")
+    start_olad(request, tmp_path / "ola")
 
     rates = {"FILM": "24", "EBU": "25", "DF": "29.97df", "SMPTE": "30"}
     for hour, (ola_name, rate) in enumerate(rates.items()):
@@ -107,3 +118,65 @@ def test_ola_timecode_broadcasts_at_each_rate(request, start_controlled_cluster,
             return sources and expected.items() <= sources[0].items()
 
         wait_until(send_until_confirmed, f"timecode {expected}")
+
+
+def patch_ola_outputs(protocols):
+    devices = subprocess.check_output("ola_dev_info", text=True)
+    for index, protocol in enumerate(protocols):
+        name = {"artnet": "ArtNet", "sacn": "E1.31"}[protocol]
+        device = re.search(rf"Device (\d+): {name}", devices)[1]
+        port = protocols[:index].count(protocol)
+        subprocess.run(f"ola_patch -d {device} -p {port} -u {index + 1}".split(), check=True)
+
+
+# OLA has only four Art-Net outputs.
+@pytest.mark.parametrize("protocols", [["sacn"] * 8, ["artnet"] * 4 + ["sacn"] * 4])
+def test_ola_sends_8_universes_at_44_hz_through_the_failure_of_the_leader(
+    request, cluster_directory, tmp_path, protocols
+):
+    """Universe n has layers 2n - 2 and 2n - 1. Each packet moves both levels, and the universes
+    take turns to change both clips."""
+    packet_count, packets_per_change = 440, 16
+    patches = [
+        f"{{protocol = '{protocol}', universe = {index + 1}, address = 1, surfaces = 'all', "
+        f"layer = {2 * index}, layer_count = 2}}"
+        for index, protocol in enumerate(protocols)
+    ]
+    with closing(DeskCluster(cluster_directory)) as cluster, ExitStack() as stack:
+        cluster.start_desk_show(
+            f"broadcast_addresses = ['255.255.255.255']\ndmx = [{', '.join(patches)}]"
+        )
+        (tmp_path / "ola-artnet.conf").write_text(
+            f"ip = {DESK_HOST}\nalways_broadcast = true\nuse_limited_broadcast = true\n"
+        )
+        (tmp_path / "ola-e131.conf").write_text(f"ip = {DESK_HOST}\noutput_ports = 8\n")
+        subprocess.run("ip route add 255.255.255.255 dev bridge1".split(), check=True)
+        start_olad(request, tmp_path)
+        patch_ola_outputs(protocols)
+        commands = [["ola_streaming_client", "-u", str(index + 1)] for index in range(8)]
+        clients = [
+            stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0))
+            for command in commands
+        ]
+        leader = cluster.wait_for_leader()
+        clips, expected_plays = [0] * 8, [[] for _ in range(8)]
+        for number in iterate_in_real_time(packet_count, 1 / 44):
+            if number == packet_count // 2:
+                cluster.signal_nodes([leader], signal.SIGKILL)
+            for index, client in enumerate(clients):
+                if number > 22 and number % packets_per_change == 2 * index:
+                    clips[index] = clips[index] % 3 + 1
+                    expected_plays[index].append([f"asset-{clips[index]}"] * 2)
+                channels = encode_layer(clips[index], level=100 * number) * 2
+                client.stdin.write(",".join(map(str, channels)).encode() + b"\n")
+        cluster.end_nodes([leader], signal.SIGKILL)
+        cues = cluster.finish_show()
+
+    plays = [[] for _ in range(8)]
+    for cue in cues:
+        if actions := [action for action in cue["actions"] if action["type"] == "play"]:
+            plays[actions[0]["layer"] // 2].append([action["asset"] for action in actions])
+    assert plays == expected_plays
+    levels = {layer: round(level * 65535) for layer, level in list_final_levels(cues).items()}
+    assert levels == dict.fromkeys(range(16), 100 * (packet_count - 1))
+    print(f"changes={sum(map(len, plays))} cues={len(cues)}")

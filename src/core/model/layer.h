@@ -28,6 +28,8 @@ struct Layer {
   bool is_position_chased = false;
   bool is_fade_chased = false;
   Region region;
+  /// For the operator: `hash_list_cue` of the step that played the clip, or 0.
+  std::uint64_t cue_hash = 0;
 
   [[nodiscard]] bool empty() const { return frame_count == 0; }
   bool operator==(const Layer&) const = default;

@@ -51,6 +51,11 @@ struct Decision {
   /// Of the first operation, for a TransportCommand.
   std::optional<TransportVerb> verb;
   Reply reply;
+  /// For a Cue: the type of the first action, and the surfaces of all.
+  std::optional<ActionType> action_type;
+  /// Also the surface of a ServiceChange.
+  SurfaceSet surfaces;
+  std::optional<bool> in_service;
 };
 
 struct InputMismatches {
@@ -77,6 +82,8 @@ struct ShowStatus {
   std::optional<Decision> refused_go;
   /// Set by the daemon, which has the configuration.
   InputMismatches input_mismatches;
+  /// No immediate request has started playback since the last panic.
+  bool is_panicked = false;
 };
 
 }  // namespace cuelock

@@ -10,8 +10,8 @@ namespace {
 /// The changes that one request or step makes to `state`, all on one frame.
 class Execution {
  public:
-  Execution(PlaybackState& state, Term term, CueKey key)
-      : state_(state), source_{term, key.index}, frame_(key.frame) {
+  Execution(PlaybackState& state, Term term, CueKey key, std::uint64_t cue_hash = 0)
+      : state_(state), source_{term, key.index}, frame_(key.frame), cue_hash_(cue_hash) {
     state.history.hash =
         hash_integers(state.history.hash, term.value, key.index.value, frame_.value);
     // A resume or an anchor can make a step with a lower index due on its own frame.
@@ -89,9 +89,10 @@ class Execution {
       return;
     }
     const auto index = (offset * kLayerCount) + action.layer;
-    if (action.replaces_clip() && !is_missing_play(action, *state_.media))
-      retire_clip(index, action.duration_frames);
+    if (is_missing_play(action, *state_.media)) return;
+    if (action.replaces_clip()) retire_clip(index, action.duration_frames);
     apply_action(state_.layers[index], action, frame_, *state_.media, is_chased);
+    if (action.type == ActionType::kPlay) state_.layers[index].cue_hash = cue_hash_;
     if (!state_.outgoing_layers.empty())
       state_.outgoing_layers[index].attenuation = state_.layers[index].attenuation;
     changed_layers_.set(action.layer);
@@ -164,10 +165,15 @@ class Execution {
   PlaybackState& state_;
   LogPosition source_;
   ShowFrame frame_;
+  std::uint64_t cue_hash_;
   LayerMask changed_layers_;
 };
 
 }  // namespace
+
+std::uint64_t hash_list_cue(std::string_view list, std::string_view cue_number) {
+  return cue_number.empty() ? 0 : hash_bytes(cue_number, hash_bytes(list));
+}
 
 std::optional<DueStep> find_next_step(const PlaybackState& state) {
   std::optional<DueStep> first;
@@ -188,7 +194,8 @@ LayerMask execute_step(PlaybackState& state, const DueStep& due) {
   sequence.last_offset = std::max(sequence.last_offset, {get_chain_offset(step)});
   sequence.followed.reset();
 
-  Execution execution(state, sequence.source.term, due.key);
+  Execution execution(state, sequence.source.term, due.key,
+                      hash_list_cue(sequence.list, step.cue_number));
   ++state.history.cue_sequence;
   for (auto action : step.actions) {
     action.position_frames += late_frames;

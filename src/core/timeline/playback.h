@@ -16,6 +16,8 @@ struct DueStep {
   std::size_t sequence_index = 0;
 };
 
+[[nodiscard]] std::uint64_t hash_list_cue(std::string_view list, std::string_view cue_number);
+
 /// The step that runs first, if nothing else executes before it.
 [[nodiscard]] std::optional<DueStep> find_next_step(const PlaybackState& state);
 LayerMask execute_step(PlaybackState& state, const DueStep& due);

@@ -2,13 +2,13 @@
 
 namespace cuelock {
 
-PlaybackState PlaybackForecast::compute_state() const {
+CueSchedule PlaybackForecast::compute_schedule() const {
   auto requests = unsettled;
   auto index = read_index;
   for (const auto& entry : entries) requests.read_entry(entry, ++index);
   auto advanced = schedule;
   advanced.execute_requests(requests, release_index, frame);
-  return advanced.get_state();
+  return advanced;
 }
 
 }  // namespace cuelock

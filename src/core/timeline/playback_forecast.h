@@ -16,7 +16,8 @@ struct PlaybackForecast {
   std::vector<LogEntry> entries;
 
   /// Decodes `entries` and executes the released cues up to `frame`.
-  [[nodiscard]] PlaybackState compute_state() const;
+  [[nodiscard]] CueSchedule compute_schedule() const;
+  [[nodiscard]] PlaybackState compute_state() const { return compute_schedule().get_state(); }
 };
 
 }  // namespace cuelock

@@ -26,6 +26,15 @@ Decision make_decision(const Request& request, Reply reply) {
       decision.reply.cue_number = operation.cue_number;
     }
   }
+  if (const auto* cue = std::get_if<Cue>(&request.command);
+      cue != nullptr && !cue->actions.empty()) {
+    decision.action_type = cue->actions.front().type;
+    decision.surfaces = get_addressed_surfaces(request);
+  }
+  if (const auto* change = std::get_if<ServiceChange>(&request.command)) {
+    decision.surfaces = {change->surface};
+    decision.in_service = change->in_service;
+  }
   return decision;
 }
 
@@ -41,7 +50,8 @@ ShowStatus make_show_status(const Log& log, const VoterStateMachine& state_machi
                     .chase_armed = transport.chase_armed,
                     .levels = state.levels.compute_table(frame).list_reduced_levels(),
                     .performance = transport.performance,
-                    .timecode_sources = timecode.list_statuses()};
+                    .timecode_sources = timecode.list_statuses(),
+                    .is_panicked = state.last_panic_frame >= state.last_playback_frame};
   for (const auto& list : status.show->lists) {
     const auto& list_state = transport.get_list(list.name);
     const auto source = timecode.get_estimate(list.timecode_source);

@@ -58,6 +58,7 @@ CUELOCK_CUSTOM_SCHEMA(Layer) {
                  anchor_position, fade_start_frame, fade_duration_frames, start_opacity,
                  end_opacity, attenuation, is_position_chased, is_fade_chased)
   visit_region(16, model.region, visitor);
+  CUELOCK_FIELDS(17, cue_hash)
 }
 CUELOCK_SCHEMA(LayerAddress, surface, layer)
 CUELOCK_SCHEMA(ChainTrigger, cue_number, offset_frames)

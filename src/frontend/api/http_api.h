@@ -19,6 +19,8 @@ enum class Endpoint : std::uint8_t {
   kTransport,
   kVerb,  ///< A TransportCommand with the one operation Route::verb.
   kLevels,
+  kStartTimecode,
+  kStopTimecode,
   kTakeover,
   kDrain,
   kMute,
@@ -50,6 +52,7 @@ struct Route {
 };
 
 inline constexpr std::string_view kCuesPath = "/v1/cues";
+inline constexpr std::string_view kShowEditPath = "/v1/show/edit";
 inline constexpr std::string_view kStatusPath = "/v1/status";
 inline constexpr std::string_view kMetricsPath = "/metrics";
 
@@ -73,6 +76,8 @@ inline constexpr auto kRoutes = std::to_array<Route>({
     {"/v1/performance/end", Endpoint::kVerb, TransportVerb::kEndPerformance},
     {"/v1/transport", Endpoint::kTransport},
     {"/v1/levels", Endpoint::kLevels},
+    {"/v1/timecode/start", Endpoint::kStartTimecode},
+    {"/v1/timecode/stop", Endpoint::kStopTimecode},
     {"/v1/mute", Endpoint::kMute},
     {"/v1/restore", Endpoint::kRestore},
     {"/v1/takeover", Endpoint::kTakeover},
@@ -82,6 +87,7 @@ inline constexpr auto kRoutes = std::to_array<Route>({
     {"/v1/media", Endpoint::kMedia},
     {"/v1/recover", Endpoint::kRecover},
     {"/v1/show", Endpoint::kLoadShow},
+    {kShowEditPath, Endpoint::kLoadShow},
     {"/v1/show", Endpoint::kShow},
     {"/v1/show.toml", Endpoint::kShowFile},
     {"/v1/layers", Endpoint::kLayers},

@@ -10,6 +10,7 @@
 #include "api/surface_json.h"
 #include "base/invariant.h"
 #include "parsing/unicode.h"
+#include "showfile/action_fields.h"
 
 namespace cuelock {
 namespace {
@@ -252,6 +253,15 @@ boost::json::object encode_decision(const Decision& decision, const Rig& rig) {
   auto json = encode_reply(decision.request_id, decision.reply, rig);
   json["console"] = remove_invalid_utf8(decision.console);
   json["verb"] = decision.verb ? boost::json::value(get_verb_name(*decision.verb)) : nullptr;
+  if (decision.surfaces.empty()) return json;
+  const auto action =
+      decision.action_type
+          ? std::string(kActionNames.at(static_cast<std::size_t>(*decision.action_type)))
+          : fmt::format("{} service", decision.in_service == true ? "into" : "out of");
+  json["description"] = fmt::format("{} {}", action,
+                                    decision.surfaces == rig.get_all_surfaces()
+                                        ? "all"
+                                        : format_surfaces(decision.surfaces.to_vector(), rig));
   return json;
 }
 

@@ -360,6 +360,20 @@ Result<LevelBatch> decode_levels(JsonElement json, const NameIndex& names) {
   });
 }
 
+Result<TimecodeReading> decode_timecode_start(JsonElement json, const Show& show) {
+  FieldReader reader(json);
+  const auto name = reader.read_optional<std::string_view>("list");
+  const auto position = reader.read_string("position");
+  if (const auto result = reader.finish_reading(); !result) return tl::unexpected(result.error());
+  for (const CueList& list : show.lists) {
+    if (list.timecode_source.empty() || name.value_or(list.name) != list.name) continue;
+    const auto timecode = parse_timecode(position, list.timecode_rate);
+    if (!timecode) return make_error("position is invalid: {}", timecode.error().message);
+    return TimecodeReading{.source = list.timecode_source, .timecode = *timecode};
+  }
+  return make_error("list must be a list of the loaded show that has a timecode_source");
+}
+
 bool may_name_new_group(const Error& error) {
   return error.message.find(kSurfaceExpectation) != std::string::npos;
 }

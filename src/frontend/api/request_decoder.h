@@ -7,6 +7,7 @@
 #include "api/http_api.h"
 #include "api/name_index.h"
 #include "model/message.h"
+#include "model/timecode_reading.h"
 
 namespace cuelock {
 
@@ -55,5 +56,8 @@ struct LevelBatch {
 [[nodiscard]] Result<LevelBatch> decode_levels(JsonElement json, const NameIndex& names);
 /// Whether a decoder's `error` is about a name that a later show may define as a surface group.
 [[nodiscard]] bool may_name_new_group(const Error& error);
+
+/// The source of a list of `show`, and the position at which its internal clock starts.
+[[nodiscard]] Result<TimecodeReading> decode_timecode_start(JsonElement json, const Show& show);
 
 }  // namespace cuelock

@@ -87,6 +87,7 @@ void add_show_status(const ShowStatus& status, const Rig& rig, boost::json::obje
   json["show"] = {
       {"name", status.show->name}, {"log_index", status.show_index.value}, {"lists", lists}};
   json["paused"] = status.paused;
+  json["panicked"] = status.is_panicked;
   json["chase_armed"] = status.chase_armed;
   auto levels = encode_actions({status.levels}, rig);
   for (auto& level : levels) level.as_object().erase("type");

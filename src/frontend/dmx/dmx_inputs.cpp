@@ -14,7 +14,7 @@ namespace {
 constexpr auto kDmxConsole = "dmx";
 constexpr Duration kSacnTimeout = 2500ms;
 constexpr Duration kArtNetTimeout = 10s;
-/// By then the layers have the effect of the last change, whichever voter submitted it.
+/// This long after its reply, the layers have the effect of a change, whichever copy was first.
 constexpr Duration kReconciliationDelay = 200ms;
 /// A voter that becomes the leader later than this after a gap leaves the layers as they are.
 constexpr Duration kReconciliationTimeout = 2s;
@@ -44,8 +44,7 @@ class UniverseReceiver {
       states_[index] = read_fixture(fixtures[index], packet.channels);
       if (!has_gap) translator.add_clip_change(fixtures[index], previous[index], states_[index]);
     }
-    if (has_gap) gap_time_ = arrival;
-    if (has_gap || !translator.get_actions().empty()) change_time_ = arrival;
+    if (has_gap) gap_time_ = change_time_ = arrival;
     // A voter that has lost a packet has other levels, so they are not part of the request id.
     const auto prefix = format_id_prefix(translator);
     const bool sends_all_levels = std::exchange(has_lost_levels_, false) || has_gap;
@@ -58,11 +57,13 @@ class UniverseReceiver {
 
   void start_reconciliation() {
     const auto now = read_monotonic_clock();
-    if (!context_.is_leader() || now > gap_time_ + kReconciliationTimeout ||
+    if (!context_.is_leader() || pending_count_ > 0 || now > gap_time_ + kReconciliationTimeout ||
         now < change_time_ + kReconciliationDelay)
       return;
     context_.get_hub().query_forecast([this, change_time = change_time_](const auto& update) {
-      if (!update->forecast || change_time != change_time_ || gap_time_ == kDistantPast) return;
+      if (!update->forecast || pending_count_ > 0 || change_time != change_time_ ||
+          gap_time_ == kDistantPast)
+        return;
       gap_time_ = kDistantPast;
       reconcile_layers(update->forecast->compute_state());
     });
@@ -100,9 +101,14 @@ class UniverseReceiver {
     const auto result =
         context_.submit_command(translator.make_command(), {id_prefix, kDmxConsole, {arrival}}, {},
                                 [this](const std::string& /*request_id*/, const Reply& reply) {
+                                  --pending_count_;
+                                  change_time_ = read_monotonic_clock();
                                   has_lost_levels_ |= reply.status != ReplyStatus::kAcknowledged &&
                                                       reply.reason != RefusalReason::kBroadcastCopy;
                                 });
+    // Levels alone get no reply, and they follow the other actions.
+    const auto& actions = translator.get_actions();
+    if (result && !actions.empty() && actions.front().type != ActionType::kLevel) ++pending_count_;
     if (const auto error = result ? translator.get_error() : result.error()) {
       context_.report_ignored_input("DMX", fmt::format("universe {}", universe_.number),
                                     error->message);
@@ -115,7 +121,10 @@ class UniverseReceiver {
   /// Parallel to DmxUniverse::fixtures.
   std::vector<FixtureState> states_;
   LocalTime gap_time_ = kDistantPast;
+  /// Of the last gap or reply.
   LocalTime change_time_ = kDistantPast;
+  /// The requests without a reply.
+  std::int64_t pending_count_ = 0;
   /// A request that may have had levels has failed.
   bool has_lost_levels_ = false;
 };

@@ -1,5 +1,7 @@
 #include "dmx/source_selector.h"
 
+#include <tuple>
+
 namespace cuelock {
 namespace {
 

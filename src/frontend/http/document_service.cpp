@@ -3,6 +3,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "api/active_cue_json.h"
 #include "api/layer_json.h"
 #include "api/reply_json.h"
 #include "api/show_json.h"
@@ -92,18 +93,21 @@ HttpResponse make_show_file_response(const Show& show, const Rig& rig) {
 
 struct ShowLoad {
   std::vector<Request> parts;
+  std::string revision;
   /// If not empty, the loaded show must have one of them. With the second, the load is a retry.
   std::vector<std::string> permitted_revisions;
 };
 
-ShowLoad prepare_load(ShowFile file, const Rig& rig, std::size_t initial_asset_count,
-                      const std::string& request_id) {
+Result<ShowLoad> prepare_load(ShowFile file, bool is_edit, const Rig& rig,
+                              std::size_t initial_asset_count, const std::string& request_id) {
+  if (is_edit && file.base_revision.empty())
+    return make_error("base_revision is missing; an edit needs that of an export");
   file.show.asset_name_hashes = hash_played_names(file.show, rig.assets, initial_asset_count);
-  ShowLoad load{split_show(file.show, request_id, /*console=*/"")};
+  ShowLoad load{split_show(file.show, request_id, /*console=*/""),
+                compute_revision(file.show, rig)};
   // An export without edits is a backup, which replaces any show.
-  if (const auto revision = file.base_revision.empty() ? "" : compute_revision(file.show, rig);
-      revision != file.base_revision)
-    load.permitted_revisions = {file.base_revision, revision};
+  if (is_edit || (!file.base_revision.empty() && file.base_revision != load.revision))
+    load.permitted_revisions = {file.base_revision, load.revision};
   return load;
 }
 
@@ -169,13 +173,16 @@ void DocumentService::encode_layer_document() {
   forecast_timer_.expires_after(kMinForecastInterval);
   hub_.query_forecast([this](const std::shared_ptr<const StatusUpdate>& update) {
     layer_thread_.post_computation(
-        [forecast = update->forecast, rig = hub_.get_names().get_rig()] {
+        [forecast = update->forecast, show = hub_.get_show(), rig = hub_.get_names().get_rig()] {
           if (!forecast) {
             return make_refusal_response(
                 503, get_reason_code(RefusalReason::kRecovering),
                 "This voter has no show clock or is still reading its log. Ask another voter.");
           }
-          return make_json_response(encode_layers(forecast->compute_state(), forecast->frame, rig));
+          const auto schedule = forecast->compute_schedule();
+          auto json = encode_layers(schedule.get_state(), forecast->frame, rig);
+          json["cues"] = encode_active_cues(schedule, forecast->frame, *show);
+          return make_json_response(json);
         },
         [this](const HttpResponse& response) { finish_encoding(Endpoint::kLayers, response); });
   });
@@ -205,7 +212,8 @@ void DocumentService::finish_encoding(Endpoint endpoint, const HttpResponse& res
   start_encoding(endpoint);
 }
 
-void DocumentService::load_show(std::string text, Arrival arrival, Responder responder) {
+void DocumentService::load_show(std::string text, bool is_edit, Arrival arrival,
+                                Responder responder) {
   if (load_responder_) {
     return responder(make_refusal_response(503, "overloaded",
                                            "This voter is loading another show. Retry later."));
@@ -213,11 +221,11 @@ void DocumentService::load_show(std::string text, Arrival arrival, Responder res
   load_responder_ = std::move(responder);
   hub_.reload_media_names();
   show_thread_.post_computation(
-      [text = std::move(text), rig = hub_.get_names().get_rig(),
+      [text = std::move(text), is_edit, rig = hub_.get_names().get_rig(),
        initial_count = hub_.get_rig().assets.size(),
        request_id = hub_.generate_request_id("show")] {
-        return parse_show_file(text, rig).map([&](ShowFile file) {
-          return prepare_load(std::move(file), rig, initial_count, request_id);
+        return parse_show_file(text, rig).and_then([&](ShowFile file) {
+          return prepare_load(std::move(file), is_edit, rig, initial_count, request_id);
         });
       },
       [this, arrival, may_lack_names = hub_.is_reading_media_names()](Result<ShowLoad> load) {
@@ -235,6 +243,7 @@ void DocumentService::load_show(std::string text, Arrival arrival, Responder res
               make_refusal_response(400, "invalid_show", load.error().message));
         }
         show_parts_ = std::move(load->parts);
+        show_revision_ = load->revision;
         if (load->permitted_revisions.empty()) return submit_show_part(0);
         check_revision(load->permitted_revisions);
       });
@@ -260,8 +269,9 @@ void DocumentService::check_revision(const std::vector<std::string>& permitted_r
 }
 
 HttpResponse DocumentService::encode_load_reply(const Reply& reply) const {
-  return {get_http_status(reply),
-          serialize(encode_reply(show_parts_.back().request_id, reply, hub_.get_rig()))};
+  auto json = encode_reply(show_parts_.back().request_id, reply, hub_.get_rig());
+  if (reply.status == ReplyStatus::kAcknowledged) json["revision"] = show_revision_;
+  return {get_http_status(reply), serialize(json)};
 }
 
 void DocumentService::finish_load(const HttpResponse& response) {

@@ -19,7 +19,8 @@ class DocumentService {
   DocumentService(ControlHub& hub, const HttpServerOptions& options);
 
   void serve_document(Endpoint endpoint, Responder responder);
-  void load_show(std::string text, Arrival arrival, Responder responder);
+  /// An edit must have the `base_revision` of the loaded show, even if it changes nothing.
+  void load_show(std::string text, bool is_edit, Arrival arrival, Responder responder);
   [[nodiscard]] const SharedText& get_rig_json() const { return rig_json_; }
 
  private:
@@ -50,6 +51,7 @@ class DocumentService {
   /// Set while a show is being loaded.
   Responder load_responder_;
   std::vector<Request> show_parts_;
+  std::string show_revision_;
   /// Expires when the protocol thread may be asked for the next forecast.
   boost::asio::steady_timer forecast_timer_;
   BackgroundThread status_thread_;

@@ -144,8 +144,10 @@ void RequestDispatcher::dispatch_text(const Route& route, std::string body, cons
                                       Responder responder) {
   using enum Endpoint;
   if (route.endpoint == kLoadShow) {
-    documents_.load_show(std::move(body), caller.arrival, std::move(responder));
-  } else if (!route.reads_json() || (route.endpoint == kVerb && body.empty())) {
+    documents_.load_show(std::move(body), route.path == kShowEditPath, caller.arrival,
+                         std::move(responder));
+  } else if (!route.reads_json() ||
+             ((route.endpoint == kVerb || route.endpoint == kStopTimecode) && body.empty())) {
     dispatch_json(route, std::nullopt, caller, std::move(responder));
   } else if (body.size() > kMaxInlineBodyBytes) {
     decode_large_body(route, std::move(body), caller, std::move(responder));
@@ -168,6 +170,11 @@ void RequestDispatcher::dispatch_json(const Route& route, std::optional<JsonElem
     if (hub_.has_stalled_since(caller.arrival)) return responder(make_stall_response());
     hub_.force_recovery();
     responder({202, kAcceptedBody});
+  } else if (route.endpoint == kStartTimecode) {
+    responder(start_timecode(json, caller));
+  } else if (route.endpoint == kStopTimecode) {
+    timecode_generator_.stop_clock();
+    responder({202, kAcceptedBody});
   } else if (route.endpoint == kLevels) {
     submit_levels(json, caller, std::move(responder));
   } else {
@@ -180,6 +187,14 @@ void RequestDispatcher::dispatch_json(const Route& route, std::optional<JsonElem
     submit_batch(route, EncodedBatch(std::move(batch)), hub_.get_show(), caller,
                  std::move(responder));
   }
+}
+
+HttpResponse RequestDispatcher::start_timecode(JsonElement body, const Caller& caller) {
+  const auto start = decode_timecode_start(body, *hub_.get_show());
+  if (!start) return make_refusal_response(400, "invalid_request", start.error().message);
+  if (hub_.has_stalled_since(caller.arrival)) return make_stall_response();
+  timecode_generator_.start_clock(start->source, start->timecode);
+  return {202, kAcceptedBody};
 }
 
 void RequestDispatcher::decode_large_body(const Route& route, std::string body,

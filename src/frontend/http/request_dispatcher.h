@@ -3,6 +3,7 @@
 #include <list>
 
 #include "api/request_decoder.h"
+#include "control/timecode_generator.h"
 #include "http/document_service.h"
 
 namespace cuelock {
@@ -52,10 +53,12 @@ class RequestDispatcher {
   void submit_sink_command(const Route& route, JsonElement body, const Caller& caller,
                            Responder responder);
   void submit_levels(JsonElement body, const Caller& caller, Responder responder);
+  [[nodiscard]] HttpResponse start_timecode(JsonElement body, const Caller& caller);
 
   ControlHub& hub_;
   DocumentService& documents_;
   JsonParser parser_;
+  TimecodeGenerator timecode_generator_{hub_};
   std::list<PendingResponse> responses_;
   BackgroundThread large_body_thread_;
 };

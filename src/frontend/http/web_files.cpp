@@ -26,8 +26,9 @@ std::optional<WebFile> find_web_file(std::string_view path) {
 
 std::string format_web_headers(std::span<const std::string> voter_urls) {
   constexpr std::string_view kSchemePrefix = "http";
-  std::string websocket_origins;
-  for (const auto& url : voter_urls) websocket_origins += " ws" + url.substr(kSchemePrefix.size());
+  std::string origins;
+  for (const auto& url : voter_urls)
+    origins += fmt::format(" {} ws{}", url, url.substr(kSchemePrefix.size()));
   return fmt::format(
       "Content-Security-Policy: default-src 'none'; script-src 'self'; style-src 'self'; "
       "img-src 'self'; connect-src 'self'{}; base-uri 'none'; form-action 'none'; "
@@ -35,7 +36,7 @@ std::string format_web_headers(std::span<const std::string> voter_urls) {
       "X-Content-Type-Options: nosniff\r\n"
       "Referrer-Policy: no-referrer\r\n"
       "Cache-Control: no-cache\r\n",
-      websocket_origins);
+      origins);
 }
 
 }  // namespace cuelock

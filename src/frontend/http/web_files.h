@@ -19,7 +19,7 @@ struct WebFile {
 
 /// The header lines to send with each file, each ending in CRLF. Their Content-Security-Policy
 /// permits no inline code, no HTML from strings, and no connection except to the page's own origin
-/// and the WebSockets of `voter_urls`, which start with "http://" or "https://".
+/// and the HTTP and WebSocket interfaces of `voter_urls`, which start with "http://" or "https://".
 [[nodiscard]] std::string format_web_headers(std::span<const std::string> voter_urls);
 
 }  // namespace cuelock

@@ -186,6 +186,7 @@ void OscServer::change_setting(const OscPeer& peer, const OscSessionMessage& mes
 
   session->peer = peer;
   session->peer.is_stale = false;
+  session->surface = message.surface;
   session->feedback = message.value != 0 ? std::optional(FeedbackTracker()) : std::nullopt;
   if (!subscription_)
     subscription_ =
@@ -202,7 +203,9 @@ void OscServer::send_feedback(const StatusUpdate& update) {
     has_subscriber = true;
     // A voter that becomes the leader starts by sending every value.
     if (session.peer.is_shared && !context_.is_leader()) session.feedback.emplace();
-    for (const auto& message : session.feedback->select_messages(values))
+    auto session_values = values;
+    if (session.surface) layer_feedback_.add_values(*session.surface, session_values);
+    for (const auto& message : session.feedback->select_messages(session_values))
       send_message(session.peer, message);
   }
   if (!has_subscriber) subscription_.reset();

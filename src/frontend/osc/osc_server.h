@@ -1,6 +1,6 @@
 #pragma once
 
-#include "osc/osc_feedback.h"
+#include "osc/layer_feedback.h"
 #include "osc/osc_tcp_listener.h"
 #include "osc/osc_translator.h"
 
@@ -26,6 +26,8 @@ class OscServer {
     std::uint16_t reply_port = 0;
     bool always_reply = false;
     std::optional<FeedbackTracker> feedback;
+    /// The feedback includes its layers.
+    std::optional<SurfaceId> surface;
   };
 
   void handle_datagram(const ReceivedBytes& datagram, const std::string& console);
@@ -62,6 +64,7 @@ class OscServer {
   std::int64_t held_command_count_ = 0;
   /// Set while a session has feedback.
   Subscription subscription_;
+  LayerFeedback layer_feedback_{context_.get_hub()};
 };
 
 }  // namespace cuelock

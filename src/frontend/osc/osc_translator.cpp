@@ -9,12 +9,18 @@ namespace {
 constexpr Duration kMaxSenderClockLead = 500ms;
 
 std::optional<OscSessionMessage> read_session_message(OscMessageReader& reader,
-                                                      const std::string& address) {
+                                                      const std::string& address,
+                                                      const NameIndex& names) {
   using enum OscSessionMessage::Type;
   if (reader.take_path("/thump")) return {{address, kThump}};
   if (reader.take_path("/version")) return {{address, kVersion}};
   if (reader.take_path("/connect")) return {{address, kConnect}};
   if (reader.take_path("/disconnect")) return {{address, kDisconnect}};
+  if (reader.take_path("/updates/surface")) {
+    const auto surface = names.find_surface(reader.take_segment());
+    if (!surface) reader.record_error("it needs the name of a surface");
+    return {{address, kUpdates, 1, surface}};
+  }
   if (reader.take_path("/updates"))
     return {{address, kUpdates, reader.require_integer("enabled", 1)}};
   if (reader.take_path("/alwaysReply"))
@@ -69,7 +75,7 @@ Result<OscTranslation> translate_osc_messages(const std::vector<OscMessage>& mes
     if (reader.take_path("/workspace")) reader.take_segment();
 
     ConsoleCommand command;
-    if (auto session_message = read_session_message(reader, message.address)) {
+    if (auto session_message = read_session_message(reader, message.address, names)) {
       translation.session_messages.push_back(*std::move(session_message));
     } else {
       command = read_osc_command(reader, show, names, work_budget);

@@ -37,6 +37,8 @@ struct OscSessionMessage {
   std::string address;
   Type type = Type::kThump;
   std::int64_t value = 0;
+  /// kUpdates: the surface whose layers are included.
+  std::optional<SurfaceId> surface;
 };
 
 struct OscTranslation {

@@ -62,6 +62,7 @@ def test_each_change_fires_once_through_a_failed_and_a_restarted_voter(cluster_d
         cluster.end_nodes([leader], signal.SIGKILL)
         desk.send_clips([2, 3], observer, level=3000)
         cluster.start_nodes([leader])
+        cluster.wait_for_redundancy()
         # The restarted voter's first packet differs from all that it knows.
         desk.send_clips([2, 3], leader, level=4000)
         desk.send_clips([2, 1], leader, level=5000)

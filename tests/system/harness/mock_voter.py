@@ -106,8 +106,12 @@ class MockVoter:
         if path == "/v1/show":
             return {"lists": [{"name": "main", "cues": self.cues}]}
         if path == "/v1/layers":
-            layers = [{"asset": "clip", "remaining_frames": 600, "paused": False}]
-            return {"surfaces": [{"layers": layers} for _ in self.surfaces]}
+            layers = [
+                {"layer": 0, "asset": "clip", "position_frames": 0, "remaining_frames": 600}
+                | {"opacity": 1, "level": 1, "paused": False}
+            ]
+            surfaces = [{"master": 1, "layers": layers} for _ in self.surfaces]
+            return {"show_frame": 0, "cues": [], "surfaces": surfaces}
         assert path == "/v1/go", f"the mock does not implement {path}"
         self.playhead_index += 1
         return {"status": "acknowledged"}

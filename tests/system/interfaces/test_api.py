@@ -80,6 +80,8 @@ def test_openapi_description_matches_the_server(cluster):
     for schema in description["components"]["schemas"].values():
         jsonschema.Draft202012Validator.check_schema(schema)
     exceptions = {"/v1/levels": 202, "/v1/recover": 202, "/v1/media": 503, "/v1/websocket": 426}
+    # The sample show has no timecode list, and its file has no base_revision.
+    exceptions |= {"/v1/timecode/start": 400, "/v1/timecode/stop": 202, "/v1/show/edit": 400}
     for path, operations in description["paths"].items():
         for method, operation in operations.items():
             expected = exceptions.get(path, 200)

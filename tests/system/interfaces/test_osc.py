@@ -1,5 +1,6 @@
 """OSC senders drive a cluster."""
 
+import json
 import signal
 import socket
 import subprocess
@@ -210,3 +211,22 @@ def test_offline_subscribers_cost_no_reply(start_controlled_cluster):
             assert console.request_result("/thump") == "thump"
     neighbors = subprocess.run(["ip", "neighbor"], capture_output=True, text=True).stdout
     assert all(host in neighbors for host in subscriber_hosts)
+
+
+def test_feedback_has_the_layers_of_one_surface(start_controlled_cluster):
+    cluster = start_controlled_cluster()
+    play = {"type": "play", "asset": "asset-2", "position_frames": 120}
+    actions = [play, {"type": "pause"}, {"type": "level", "level": 0.25}]
+    cue = {"actions": [action | {"surfaces": "surface-1", "layer": 3} for action in actions]}
+    cluster.run_command("cue", "--file", "-", stdin_text=json.dumps(cue))
+    expected = {"asset": "asset-2", "level": 25, "position": 2, "remaining": 8}
+    values = {}
+    with OscClient(cluster.get_osc_address()) as panel:
+        panel.send_message("/updates/surface/surface-1")
+
+        def receive_expected_values():
+            address, value = decode_osc(panel.recv(65536))
+            values[address.removeprefix("/cuelock/surface/surface-1/layer/3/")] = value
+            return expected.items() <= values.items()
+
+        wait_until(receive_expected_values, f"the feedback {expected}")

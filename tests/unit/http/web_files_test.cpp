@@ -19,10 +19,11 @@ TEST(WebFiles, OtherPathsAreNotFound) {
   }
 }
 
-TEST(WebFiles, PolicyListsTheWebSocketOfEachVoter) {
+TEST(WebFiles, PolicyListsBothInterfacesOfEachVoter) {
   const std::vector<std::string> urls{"http://127.0.0.2:7400", "https://rack-b:7400"};
   EXPECT_THAT(format_web_headers(urls),
-              testing::HasSubstr("connect-src 'self' ws://127.0.0.2:7400 wss://rack-b:7400;"));
+              testing::HasSubstr("connect-src 'self' http://127.0.0.2:7400 ws://127.0.0.2:7400 "
+                                 "https://rack-b:7400 wss://rack-b:7400;"));
 }
 
 }  // namespace

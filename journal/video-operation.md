@@ -1,0 +1,49 @@
+# Masters, crossfades, canvases, DMX and editing
+
+## Problem
+
+A video department expects a master, a crossfade in one action, a panic with a fade time, one clip across a wall, and control from a lighting
+desk. Frames must remain a function of the log, and the rules for order and duplicates were to stay as they are.
+
+## Crossfade and timed panic
+
+| Option | Result |
+| --- | --- |
+| Expand a crossfade to a play and three fades on two layers | No new state, but the caller must know which layer is free. It does not help the panic: after a fade to 0, something must still empty the layers. |
+| A timed panic as a chain of fades and stops | A GO during the fade is stopped by the rest of the chain. |
+| **One outgoing clip per layer** | `play`, `stop` and panic empty or replace the layer at once, as before, and only the picture lags. Follows, the chase and the duplicate rules needed no change. |
+
+A second crossfade has three clips for two slots. The more opaque of the older two stays, which makes the smaller jump. A repeated panic
+never lengthens the fade, because a backup desk's copy runs too. A timecode jump into a crossfade restores only the incoming clip.
+
+## Master
+
+It is a seventeenth fader, so coalescing, repetition and ordering apply unchanged. Multiplying each opacity by it would let lower layers show
+through an opaque one, so it is one more integer in the content hash, present only below full. Old recordings keep their hashes.
+
+## Canvas
+
+Regions in `cluster.toml` would make frames depend on a file that changes between venues. Deriving a region from a surface's rank in the action fails when a
+Go to splits the action's surfaces. So each surface gets its own `play` with a region, and the names of canvases end in the parser. An export is
+therefore longer than its source. A player renders and hashes only its region, but reads whole chunks, which is what the manifest verifies.
+
+## DMX
+
+DMX repeats a state; the log has events. Every voter hears the desk, and each change must be logged once.
+
+| Option | Result |
+| --- | --- |
+| A request id from the packet's sequence number | It has 8 bits, so a later equal change is dropped 1 time in 256. A voter that lost that packet has another id. |
+| A `play` that does nothing if the clip plays | A slow voter's old value restarts the previous clip, and a restarted voter undoes a panic. |
+| The last DMX state in the log, with compare-and-set | Exact, but a new rule in the leader and new stored state. Not built. |
+| **A hash of the change, through the filter for broadcast copies** | No new rule. It needs the copies within 500 ms, so after a gap a voter submits nothing and the leader compares layers with channels. |
+
+OLA 0.10.9 sent 8 universes at 44 Hz for 10 s to three voters, and the leader was killed after 5 s. Each of 208 changes of two clips ran once, as one cue, and the
+last level of all 16 layers arrived. With sACN alone the log had 1,181 cues, most of them levels, because each voter logs its own.
+
+A voter that loses the packets between two different changes still merges them, and can start a clip twice. The third option would close that.
+
+## Editing
+
+The page edits the text of an export, whose form is regular, so the server needed no second way to describe a cue. `POST /v1/show` lets an
+unchanged export replace any show, as a backup should. A save without changes would then have discarded another editor's work, so edits use a route that always checks the revision.

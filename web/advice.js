@@ -1,0 +1,69 @@
+// The messages of the cluster suit a shell. These name the page's buttons and the machines instead.
+
+/** @param {NodeAddress[]} nodes */
+function formatMachines(nodes) {
+  return nodes.map(({ name, http_url }) => `${name} (${new URL(http_url).hostname})`).join(", ");
+}
+
+/** @param {Status} status @param {Rig} rig @param {(surface: SurfaceStatus) => boolean} isAffected */
+function formatIdlePlayers(status, rig, isAffected) {
+  const names = status.surfaces.flatMap((surface, index) =>
+    surface.in_service && isAffected(surface)
+      ? rig.surfaces[index].players.filter((player) => player !== surface.on_air)
+      : [],
+  );
+  return names.slice(0, 4).join(", ") + (names.length > 4 ? ` and ${names.length - 4} more` : "");
+}
+
+/** @param {Status} status @param {Rig} rig */
+function adviseVoterStart(status, rig) {
+  const voters = rig.voters.filter(
+    ({ name }) => name !== status.node && !status.healthy_voters.includes(name),
+  );
+  return voters.length > 0 ? `Check and start ${formatMachines(voters)}.` : "";
+}
+
+/** @param {Status} status @param {Rig} rig */
+export function adviseSinkStart(status, rig) {
+  const sinks = rig.sinks.filter(
+    ({ name }) => !status.sinks.some((sink) => sink.name === name && sink.reachable),
+  );
+  return sinks.length > 0 ? `Check and start ${formatMachines(sinks)}.` : "";
+}
+
+/** @type {Record<string, (status: Status, rig: Rig) => string>} */
+const ADVICE_BY_CODE = {
+  no_quorum: adviseVoterStart,
+  voter_unhealthy: adviseVoterStart,
+  sink_down: adviseSinkStart,
+  sink_unreachable: adviseSinkStart,
+  surface_dark: (status, rig) =>
+    `Start ${formatIdlePlayers(status, rig, ({ dark }) => dark)}, or select the surface and ` +
+    "press Out of service.",
+  muted: () => "Then press Restore outputs.",
+  muted_order_unknown: () => "Check what is playing, then press Restore outputs.",
+  sink_feed_stalled: () => "Check the MTU of its network link.",
+  muted_after_restart: () => "Press Resume, or New performance.",
+  layer_level_zero: () => "Raise it, or start a new performance under the show's name.",
+  show_paused: () => "Press Resume.",
+  chase_disarmed: () => "Press Arm.",
+  media_missing: () => "If they do not fetch it, have the media pushed again.",
+  show_asset_missing: () => "Have the show's media activated, or press Edit and load another show.",
+};
+
+/**
+ * Omits each sentence that has a shell command or is about request ids.
+ * @param {string} message
+ */
+export function removeShellAdvice(message) {
+  return message
+    .replaceAll(/request "(?:[^"\\]|\\.)*"/g, "a cue")
+    .split(/(?<=\.) /)
+    .filter((sentence) => !/`cuelock |request_id/.test(sentence))
+    .join(" ");
+}
+
+/** @param {{code: string, message: string}} alarm @param {Status} status @param {Rig} rig */
+export function describeAlarm({ code, message }, status, rig) {
+  return `${removeShellAdvice(message)} ${ADVICE_BY_CODE[code]?.(status, rig) ?? ""}`.trim();
+}
