@@ -63,7 +63,7 @@ void RoundMember::receive_update(const MemberUpdate& update) {
   }
   // A sealed witness latches no more, and only a sealed arbiter's proposal can reach the log.
   if (update.sender == round_.witness && sender.is_sealed && !state_.is_sealed) {
-    state_.proposal = std::max(round_.release, sender.release);
+    state_.proposal = std::min(state_.proposal, std::max(round_.release, sender.release));
     close_round();
   }
 }

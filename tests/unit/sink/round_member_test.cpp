@@ -105,6 +105,18 @@ TEST_F(RoundMemberTest, SealedWitnessMakesTheArbiterWithdraw) {
   EXPECT_FALSE(arbiter.is_in_doubt() || witness.is_in_doubt());
 }
 
+TEST_F(RoundMemberTest, WithdrawalDoesNotProposeTheReleaseOfAnEarlierRound) {
+  propose_cue();
+  arbiter.send_updates(witness);
+  round.position = {Term(1), LogIndex(3)};
+  round.kept = kCuePosition;
+  witness.member.adopt_round(round);
+  witness.member.seal_round(round.position);
+  witness.send_updates(arbiter);
+  EXPECT_TRUE(arbiter.get_state().is_closed);
+  EXPECT_EQ(arbiter.get_state().proposal, round.release);
+}
+
 TEST_F(RoundMemberTest, SealedArbiterKeepsItsProposal) {
   propose_cue();
   arbiter.member.seal_round(kRoundPosition);
