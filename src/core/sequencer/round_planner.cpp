@@ -10,7 +10,7 @@ constexpr Duration kMaxSinkReportAge = 100ms;
 /// A member that reports for this long that it cannot hold is excluded.
 constexpr Duration kMaxHoldOutage = 10ms;
 /// As for an optional surface without players. The exclusion of a last member ends its picture.
-constexpr Duration kMaxOptionalPairOutage = 100ms;
+constexpr Duration kMaxLastMemberOutage = 100ms;
 
 const MemberReport& get_member_report(NodeId sink, const RoundInputs& inputs) {
   return inputs.reports.get_row(sink).get_member();
@@ -81,11 +81,12 @@ bool can_stay(const SinkMember& member, bool starts_era, const RoundInputs& inpu
 bool is_dispensable(std::size_t pair, const RoundInputs& inputs) {
   const bool is_dark = std::ranges::all_of(inputs.rig.list_pair_sinks(pair), [&](NodeId sink) {
     return inputs.previous.find_member(sink) == nullptr ||
-           inputs.now - inputs.reports.get_row(sink).hold_time >= kMaxOptionalPairOutage;
+           inputs.now - inputs.reports.get_row(sink).hold_time >= kMaxLastMemberOutage;
   });
-  return std::ranges::all_of(
-      (inputs.rig.get_pair_surfaces(pair) - inputs.out_of_service).to_vector(),
-      [&](SurfaceId surface) { return is_dark && inputs.rig.surfaces[surface.value].optional; });
+  return is_dark &&
+         std::ranges::all_of(
+             (inputs.rig.get_pair_surfaces(pair) - inputs.out_of_service).to_vector(),
+             [&](SurfaceId surface) { return inputs.rig.surfaces[surface.value].optional; });
 }
 
 /// Adds the members of `pair` to `round`, and sets its epoch.

@@ -180,6 +180,13 @@ TEST_F(OptionalPairTest, ShortSilenceOfBothSinksLeavesThePicture) {
   EXPECT_EQ(blank_count_, 0);
 }
 
+TEST_F(OptionalPairTest, ShortSilenceLeavesThePictureOfASurfaceOutOfService) {
+  ASSERT_THAT(send_request(make_request(ServiceChange{kSurface1, false})), is_acknowledged());
+  drop_messages(optional_sinks_, voters_, [](const Message& /*message*/) { return true; }, 60ms);
+  advance_time(500ms);
+  EXPECT_EQ(blank_count_, 0);
+}
+
 TEST_F(OptionalPairTest, CuesResumeWithoutAnOperatorAfterItsLoss) {
   cut_power(optional_sinks_);
   const auto reply = send_request(make_cue(SurfaceSet{kSurface0}));
