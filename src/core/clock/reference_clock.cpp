@@ -163,6 +163,7 @@ void ReferenceClock::start_clock(ShowTime start_time) {
   } else {
     context_.record_event("clock_era_started");
     bound_.era = bound_.limit = start_time;
+    bound_.has_skipped = has_skipped_;
   }
 }
 
@@ -223,7 +224,7 @@ Duration ReferenceClock::get_error() const {
 bool ReferenceClock::skip_past(ShowTime reached_time) {
   if (follower_ || to_show_time(context_.now) >= reached_time) return false;
   context_.record_event("clock_behind_log");
-  has_skipped_ = true;
+  bound_.has_skipped = has_skipped_ = true;
   downtime_start_ = std::max(reached_time, bound_.limit);
   bound_.era = *downtime_start_ + kLostStateMargin;
   set_time(bound_.era);

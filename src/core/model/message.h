@@ -37,6 +37,8 @@ struct ClockBound {
   ShowTime presented_time;
   /// That sink had released no more at `presented_time`. Empty if this is unknown.
   LogPosition presented_release;
+  /// `era` began beyond the time that the previous one would have reached, not at its last tick.
+  bool has_skipped = false;
 
   /// A replaced sink may start an era at any time, but that era precedes its successor's.
   [[nodiscard]] bool precedes(const ClockBound& other) const {

@@ -44,7 +44,7 @@ void LevelCoalescer::set_level(const Action& action, LocalTime arrival, std::str
 
 void LevelCoalescer::observe_era() {
   const auto era = clock_.get_bound().era;
-  if (clock_.get_estimate() == nullptr || std::exchange(era_, era) == era) return;
+  if (std::exchange(era_, era) == era) return;
   previous_era_levels_ = state_machine_.preview_levels(context_.rig.frame_rate.get_frame_at(era));
   last_limit_.reset();
 }
@@ -53,7 +53,7 @@ ShowTime LevelCoalescer::clamp_to_era(ShowTime time, const Action& move) const {
   // An era can start at the last tick of its predecessor. The show time then stood still during the
   // outage, and an input from the outage must not count as older than those before it.
   const auto era = clock_.get_bound().era;
-  if (time >= era + kMaxEraOverlap + period_) return time;
+  if (clock_.get_bound().has_skipped || time >= era + kMaxEraOverlap + period_) return time;
   const auto level_time = previous_era_levels_.get_last_time(move);
   const auto limit =
       (level_time <= era + kMaxEraOverlap ? std::max(era, level_time) : era) + period_;

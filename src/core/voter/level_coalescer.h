@@ -34,6 +34,8 @@ class LevelCoalescer {
   /// The next cue, if one is due.
   [[nodiscard]] std::optional<Request> take_request();
   void finish_request(bool succeeded);
+  /// Must precede the state machine's reading of the entries of a new era.
+  void observe_era();
   /// Whether a step of the clock has changed the time of a pending move since the last call.
   [[nodiscard]] bool take_time_change() { return std::exchange(has_time_change_, false); }
 
@@ -57,8 +59,6 @@ class LevelCoalescer {
   };
 
   void assign_move_times();
-  /// A new era voids `last_limit_`.
-  void observe_era();
   /// Raises `time` above the start of the present era, and above the levels that the previous era
   /// logged for the faders of `move`. It keeps the order of times.
   [[nodiscard]] ShowTime clamp_to_era(ShowTime time, const Action& move) const;
@@ -81,7 +81,7 @@ class LevelCoalescer {
   /// The moves that wait for the show time.
   std::vector<UntimedMove> untimed_;
   LevelTable own_moves_;
-  /// The levels in this voter's log when it first had the time of `era_`.
+  /// The levels in this voter's log when it learned of `era_`.
   LevelTable previous_era_levels_;
   ShowTime era_;
   InputTime last_move_;

@@ -158,6 +158,7 @@ void Voter::poll() {
   clock_.poll();
   store_.get_hard_state().clock_bound = clock_.get_bound();
   timecode_.observe_era(clock_.get_bound().era);
+  if (log_.contains(state_machine_.get_position())) levels_.observe_era();
 
   RecoveryPermission permission{.forced = context_.now < forced_until_};
   if (is_sink_reachable()) permission.sink_term = sink_status_.term;

@@ -111,7 +111,7 @@ struct Schema<LogSlice> {
 };
 
 CUELOCK_SCHEMA(ClockBound, era, limit, sink_generation, wall_origin, presented_time,
-               presented_release)
+               presented_release, has_skipped)
 CUELOCK_SCHEMA(CueMiss, frame, log_index, request_id, list, cue_number, surfaces)
 CUELOCK_SCHEMA(RecentMisses, count, cues, unverified_count, unverified_cues)
 CUELOCK_SCHEMA(RegisterVersion, sink_generation, era, time)

@@ -142,6 +142,30 @@ TEST_F(FaderRestartTest, MovesDuringTheOutageKeepTheirOrderBetweenVoters) {
   expect_final_level(std::ssize(voters_));
 }
 
+TEST_F(FaderRestartTest, MovesDuringAPowerLossKeepTheirOrderDespiteTheWallClocks) {
+  cut_power(nodes_);
+  cluster_->get_host(voters_.front()).step_wall_clock(2s);
+  cluster_->get_host(voters_.back()).step_wall_clock(-2s);
+  start_nodes(voters_);
+  for (const auto voter : {voters_.front(), voters_.back()}) {
+    advance_time(10ms);
+    cluster_->submit_level(voter, make_level(1 + voter.value));
+  }
+  end_outage();
+  expect_final_level(std::ssize(voters_));
+}
+
+TEST_F(FaderRestartTest, MoveOfAVoterThatGetsTheTimeLateReplacesNoLaterLevel) {
+  restart_voters_only();
+  advance_time(300ms);
+  cluster_->submit_level(follower_, make_level(1));
+  drop_messages(nodes_, {follower_}, is_message<ClockReply>, 700ms);
+  start_nodes(nodes_);
+  advance_until([&] { return muted_; }, 500ms);
+  move_fader(exclude_nodes(voters_, {follower_}).front(), 2);
+  expect_final_level(2);
+}
+
 TEST_F(FaderRestartTest, StoredMoveReplacesAnEarlierLevel) {
   move_fader(follower_, 1);
   advance_time(50ms);
