@@ -116,7 +116,7 @@ tl::expected<Resolution, RefusalReason> resolve_command(const TransportCommand& 
         return tl::unexpected(reason);
     }
     if (verb == kActions) resolved.steps = {{.actions = actions}};
-    if (addresses_all_surfaces(verb)) resolution.surfaces = inputs.rig.get_all_surfaces();
+    if (addresses_all_surfaces(verb)) resolution.surfaces = inputs.rig.get_addressable_surfaces();
     // Restoring reads the whole list, so one command may do so only a few times.
     if (verb == kGoto || verb == kBack) cost += kMaxActionCount;
 

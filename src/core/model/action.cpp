@@ -8,7 +8,7 @@ namespace {
 
 Result<> validate_action(const Action& action, const Rig& rig) {
   if (action.surfaces.empty()) return make_error("surfaces is empty");
-  if (!(action.surfaces - rig.get_all_surfaces()).empty()) {
+  if (!(action.surfaces - rig.get_addressable_surfaces()).empty()) {
     return make_error("surfaces has a surface that is not in the rig");
   }
   auto max_position = kMaxFrameCount;

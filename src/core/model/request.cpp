@@ -65,7 +65,7 @@ Result<> validate_command(const ServiceChange& change, const Rig& rig) {
 }
 
 Result<> validate_command(const MediaSwitch& media, const Rig& rig) {
-  if (media.surfaces != rig.get_all_surfaces())
+  if (media.surfaces != rig.get_addressable_surfaces())
     return make_error("a media switch must address every surface");
   for (const auto frame_count : media.frame_counts) {
     if (auto result = validate_ranges({{"frame_count", frame_count, kMaxFrameCount}}); !result)
@@ -177,7 +177,7 @@ std::uint64_t compute_expanded_fingerprint(const Request& request) {
 
 MediaSwitch make_media_switch(const Rig& rig, MediaVersion version,
                               const std::vector<Asset>& assets) {
-  MediaSwitch media{version, {}, rig.get_all_surfaces()};
+  MediaSwitch media{version, {}, rig.get_addressable_surfaces()};
   for (const auto& asset : assets) media.frame_counts.push_back(asset.frame_count);
   return media;
 }

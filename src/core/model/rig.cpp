@@ -1,6 +1,20 @@
 #include "model/rig.h"
 
 namespace cuelock {
+namespace {
+
+std::string format_player_name(const std::string& surface_name, std::size_t slot) {
+  return surface_name + (slot == 0 ? "-a" : "-b");
+}
+
+}  // namespace
+
+std::vector<std::string> Surface::list_names() const {
+  std::vector names{name};
+  std::ranges::remove_copy(former_names, std::back_inserter(names), name);
+  return names;
+}
+
 Role Rig::get_role(NodeId node) const {
   if (is_sink(node)) return Role::kSink;
   return is_voter(node) ? Role::kVoter : Role::kPlayer;
@@ -61,7 +75,33 @@ std::string Rig::get_node_name(NodeId node) const {
   if (node == get_first_sink()) return "sink";
   if (is_sink(node)) return fmt::format("sink-{}", get_sink_index(node));
   if (is_voter(node)) return fmt::format("voter-{}", node.value);
-  return surfaces.at(get_surface(node).value).name + (get_slot(node) == 0 ? "-a" : "-b");
+  return format_player_name(surfaces.at(get_surface(node).value).name, get_slot(node));
+}
+
+std::vector<std::string> Rig::list_node_names(NodeId node) const {
+  if (!is_player(node)) return {get_node_name(node)};
+  auto names = surfaces[get_surface(node).value].list_names();
+  for (std::string& name : names) name = format_player_name(name, get_slot(node));
+  return names;
+}
+
+std::string Rig::get_original_node_name(NodeId node) const {
+  if (!is_player(node)) return get_node_name(node);
+  return format_player_name(surfaces[get_surface(node).value].get_original_name(), get_slot(node));
+}
+
+SurfaceSet Rig::get_surfaces(SurfaceState state) const {
+  SurfaceSet matching;
+  for (SurfaceId surface; surface.value < surfaces.size(); ++surface) {
+    if (surfaces[surface.value].state == state) matching.insert(surface);
+  }
+  return matching;
+}
+
+Rig Rig::revert_names() const {
+  Rig original = *this;
+  for (Surface& surface : original.surfaces) surface.name = surface.get_original_name();
+  return original;
 }
 
 SurfaceSet Rig::get_all_surfaces() const {

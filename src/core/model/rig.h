@@ -28,6 +28,14 @@ inline constexpr NodeId kFirstSpareId = kSecondSinkId + (kMaxSinkCount - 1);
 
 enum class Role : std::uint8_t { kVoter, kSink, kPlayer };
 
+enum class SurfaceState : std::uint8_t {
+  kPresent,
+  /// It keeps its id and its names, so that logs and shows stay valid. Its players are idle.
+  kRemoved,
+  /// It is being added. Nothing may address it, because a voter or a sink may still lack its id.
+  kPending,
+};
+
 struct Surface {
   std::string name;
   /// An optional surface leaves service by itself while it is dark.
@@ -36,6 +44,18 @@ struct Surface {
   std::int64_t output_delay_frames = 0;
   /// The sink pair that serves it.
   std::size_t pair = 0;
+  SurfaceState state = SurfaceState::kPresent;
+  /// It was appended after the cluster was created, so it is no part of the cluster's identity.
+  bool is_added = false;
+  /// Oldest first. They still denote this surface.
+  std::vector<std::string> former_names;
+
+  /// The name that never changes. It names the players' processes and files.
+  [[nodiscard]] const std::string& get_original_name() const {
+    return former_names.empty() ? name : former_names.front();
+  }
+  /// `name`, then `former_names`.
+  [[nodiscard]] std::vector<std::string> list_names() const;
 };
 
 struct Asset {
@@ -68,6 +88,8 @@ struct Rig {
   std::size_t sink_count = 1;
   /// The rack of each node of `list_nodes`, numbered from 0. Empty if they are unknown.
   std::vector<std::size_t> racks;
+  /// Rises with each change of the surfaces or of the addresses in a running cluster.
+  std::int64_t revision = 0;
 
   [[nodiscard]] std::size_t get_node_count() const {
     return voter_count + sink_count + (surfaces.size() * kSlotCount);
@@ -136,7 +158,23 @@ struct Rig {
   [[nodiscard]] std::vector<NodeId> list_voters_and_sinks() const;
   /// "voter-0", "sink", "sink-1", or the surface's name followed by "-a" or "-b".
   [[nodiscard]] std::string get_node_name(NodeId node) const;
+  /// The same for each of Surface::list_names.
+  [[nodiscard]] std::vector<std::string> list_node_names(NodeId node) const;
+  [[nodiscard]] std::string get_original_node_name(NodeId node) const;
+  /// Every id, in any state.
   [[nodiscard]] SurfaceSet get_all_surfaces() const;
+  [[nodiscard]] SurfaceSet get_surfaces(SurfaceState state) const;
+  /// The meaning of "all" in a request.
+  [[nodiscard]] SurfaceSet get_addressable_surfaces() const {
+    return revision == 0 ? get_all_surfaces()
+                         : get_all_surfaces() - get_surfaces(SurfaceState::kPending);
+  }
+  /// Whether `node` is a player of a surface that is not present.
+  [[nodiscard]] bool is_absent(NodeId node) const {
+    return is_player(node) && surfaces[get_surface(node).value].state != SurfaceState::kPresent;
+  }
+  /// This rig with the original name of each surface.
+  [[nodiscard]] Rig revert_names() const;
 
   [[nodiscard]] Duration get_render_window() const;
   /// The last frame whose render start is at or before `time`.

@@ -67,7 +67,7 @@ Result<> validate_groups(const Show& show, const Rig& rig) {
     name_byte_count += surface_names ? std::ssize(*surface_names) : 0;
     if (auto result = validate_unique_name("surface group", name, names, kMaxGroupCount); !result)
       return result;
-    if (surfaces.empty() || !(surfaces - rig.get_all_surfaces()).empty())
+    if (surfaces.empty() || !(surfaces - rig.get_addressable_surfaces()).empty())
       return make_error("surface group \"{}\" must have one or more surfaces of the rig", name);
   }
   names.clear();

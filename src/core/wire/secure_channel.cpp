@@ -55,7 +55,9 @@ DerivedKey derive_key(const SecureChannel::Key& key, std::string_view scope) {
 std::string format_scope(const Rig& rig) {
   auto scope = fmt::format("cuelock {} {} {}", kProtocolVersion, rig.voter_count,
                            format_frame_rate(rig.frame_rate));
-  for (const auto& surface : rig.surfaces) scope += '\n' + surface.name;
+  for (const auto& surface : rig.surfaces) {
+    if (!surface.is_added) scope += '\n' + surface.get_original_name();
+  }
   return scope;
 }
 

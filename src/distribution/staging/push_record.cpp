@@ -37,7 +37,7 @@ std::filesystem::path get_record_path(const ClusterConfig& config, std::uint64_t
 
 /// The voters of one machine share the directory.
 std::filesystem::path get_grant_path(const ClusterConfig& config, NodeId endpoint) {
-  return get_records_directory(config) / (config.get_node(endpoint).name + ".toml");
+  return get_records_directory(config) / (config.get_process_name(endpoint) + ".toml");
 }
 
 void write_records_file(const std::filesystem::path& path, std::string_view bytes) {

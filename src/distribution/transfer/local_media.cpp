@@ -29,7 +29,7 @@ LocalMedia::LocalMedia(const ClusterConfig& config, NodeId local_player,
   apply_host_table(local_config_, {});
   // The two players of a surface are usually in different racks, which the chain joins once.
   for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
-    for (SurfaceId surface; surface.value < config.rig.surfaces.size(); ++surface)
+    for (const SurfaceId surface : config.rig.get_surfaces(SurfaceState::kPresent).to_vector())
       media_endpoints_.push_back(config.rig.get_player(surface, slot));
   }
   for (const NodeConfig& spare : config.spares) media_endpoints_.push_back(spare.id);

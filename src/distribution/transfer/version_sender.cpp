@@ -58,7 +58,7 @@ void VersionSender::serve_host(NodeId endpoint, SecureStream& stream) {
                        progress);
     if (header.verb == PushVerb::kSelectSource) {
       const auto source = chain_.select_source(endpoint, !text.empty());
-      stream.send_message(source ? get_endpoint(config_, *source).name : "");
+      stream.send_message(source ? config_.get_process_name(*source) : "");
     }
   }
 }

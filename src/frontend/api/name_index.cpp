@@ -16,10 +16,12 @@ std::optional<typename Map::mapped_type> find_id(const Map& ids, std::string_vie
 
 NameIndex::NameIndex(const Rig& rig) : rig_(rig), initial_asset_count_(rig.assets.size()) {
   for (SurfaceId id; id.value < rig.surfaces.size(); ++id) {
-    surfaces_.emplace(rig.surfaces[id.value].name, id);
+    for (const std::string& name : rig.surfaces[id.value].list_names()) surfaces_.emplace(name, id);
   }
   add_media_version(rig.media_version, rig.assets);
-  for (const NodeId id : rig.list_nodes()) nodes_.emplace(rig.get_node_name(id), id);
+  for (const NodeId id : rig.list_nodes()) {
+    for (const std::string& name : rig.list_node_names(id)) nodes_.emplace(name, id);
+  }
 }
 
 void NameIndex::add_media_version(MediaVersion version, const std::vector<Asset>& assets) {
@@ -89,7 +91,7 @@ std::optional<SurfaceId> NameIndex::find_surface(std::string_view name) const {
 std::optional<SurfaceSet> NameIndex::find_surfaces(std::string_view name) const {
   if (const auto surface = find_surface(name)) return SurfaceSet{*surface};
   if (const auto group = find_id(groups_, name)) return group;
-  return name == "all" ? std::optional(rig_.get_all_surfaces()) : std::nullopt;
+  return name == "all" ? std::optional(rig_.get_addressable_surfaces()) : std::nullopt;
 }
 
 bool NameIndex::is_show_group(std::string_view name) const {

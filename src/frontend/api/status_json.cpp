@@ -87,33 +87,35 @@ boost::json::array encode_surface_statuses(const ClusterStatus& status, const Ri
 
 void read_surface_statuses(ObjectReader& status_reader, const NameIndex& names,
                            ClusterStatus& status) {
-  SurfaceId id;
-  status.surfaces = status_reader.read_objects<SurfaceStatus>("surfaces", [&](const auto& json) {
+  // The node omits removed surfaces, and may not know an added one yet.
+  const Rig& rig = names.get_rig();
+  status.out_of_service = rig.get_all_surfaces();
+  status.surfaces.resize(rig.surfaces.size());
+  if (status.presenting) status.outputs.resize(rig.surfaces.size());
+  std::ignore = status_reader.read_objects<SurfaceId>("surfaces", [&](const auto& json) {
     ObjectReader reader(json);
-    if (names.find_surface(reader.read_string("name")) != id) {
-      reader.reject_field("name", "the surface with this index in cluster.toml");
-    } else if (!reader.read_boolean("in_service")) {
-      status.out_of_service.insert(id);
+    const auto id = names.find_surface(reader.read_string("name"));
+    if (!id) {
+      reader.reject_field("name",
+                          "a surface in cluster.toml; `cuelock rig apply` updates that file");
+      return reader.make_result(SurfaceId());
     }
-    ++id;
+    if (reader.read_boolean("in_service")) status.out_of_service.erase(*id);
     std::optional<NodeId> drained;
     for (const auto& name : reader.read_array("drained"))
       drained = decode_player(reader, "drained", name, names);
-    if (status.presenting) status.outputs.push_back(read_output(reader));
-    return reader.make_result(
-        SurfaceStatus{.epoch = Epoch(reader.read_integer("epoch")),
-                      .takeover_frame = ShowFrame(reader.read_integer("takeover_frame")),
-                      .on_air = read_node(reader, "on_air", names),
-                      .standby = read_node(reader, "standby", names),
-                      .dark = reader.read_boolean("dark"),
-                      .content_differs = reader.read_boolean("content_differs"),
-                      .blocks_cues = reader.read_boolean("blocks_cues"),
-                      .drained = drained});
+    if (status.presenting) status.outputs[id->value] = read_output(reader);
+    status.surfaces[id->value] = {
+        .epoch = Epoch(reader.read_integer("epoch")),
+        .takeover_frame = ShowFrame(reader.read_integer("takeover_frame")),
+        .on_air = read_node(reader, "on_air", names),
+        .standby = read_node(reader, "standby", names),
+        .dark = reader.read_boolean("dark"),
+        .content_differs = reader.read_boolean("content_differs"),
+        .blocks_cues = reader.read_boolean("blocks_cues"),
+        .drained = drained};
+    return reader.make_result(*id);
   });
-  if (const auto surface_count = names.get_rig().surfaces.size(); id.value != surface_count) {
-    status_reader.record_error(
-        fmt::format("surfaces has {} elements; cluster.toml has {}", id.value, surface_count));
-  }
 }
 
 }  // namespace

@@ -180,7 +180,9 @@ struct CommandReader {
     if (const auto surfaces = names.find_surfaces(pattern)) return *surfaces;
     SurfaceSet surfaces;
     for (SurfaceId id; id.value < names.get_rig().surfaces.size(); ++id) {
-      if (match_name(pattern, names.get_rig().surfaces[id.value].name)) surfaces.insert(id);
+      const Surface& surface = names.get_rig().surfaces[id.value];
+      if (surface.state != SurfaceState::kPending && match_name(pattern, surface.name))
+        surfaces.insert(id);
     }
     if (surfaces.empty()) reader.record_error(fmt::format("{} \"{}\"", kUnknownSurface, pattern));
     return surfaces;

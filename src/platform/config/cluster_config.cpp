@@ -54,7 +54,15 @@ Result<std::vector<NodeId>> ClusterConfig::list_local_nodes() const {
 
 std::optional<NodeId> ClusterConfig::find_node(std::string_view name) const {
   const auto match = std::ranges::find(nodes, name, &NodeConfig::name);
-  return match == nodes.end() ? std::nullopt : std::optional(match->id);
+  if (match != nodes.end()) return match->id;
+  for (const NodeConfig& node : nodes) {
+    if (std::ranges::count(rig.list_node_names(node.id), name) > 0) return node.id;
+  }
+  return std::nullopt;
+}
+
+std::string ClusterConfig::get_process_name(NodeId endpoint) const {
+  return rig.is_player(endpoint) ? rig.get_original_node_name(endpoint) : get_node(endpoint).name;
 }
 
 std::string_view get_role_name(Role role) {

@@ -123,7 +123,10 @@ struct ClusterConfig {
   [[nodiscard]] std::filesystem::path get_budget_path() const;
   /// The nodes and spares whose configured host is this machine. Resolving names may block.
   [[nodiscard]] Result<std::vector<NodeId>> list_local_nodes() const;
+  /// Also accepts a former name.
   [[nodiscard]] std::optional<NodeId> find_node(std::string_view name) const;
+  /// The name of the service and the files of a node or spare. Renaming a surface keeps it.
+  [[nodiscard]] std::string get_process_name(NodeId endpoint) const;
 };
 
 /// "voter", "sink" or "player".

@@ -19,6 +19,9 @@ constexpr std::int64_t kMaxFrameLogBudgetMegabytes = 10'000'000;
 constexpr std::array<std::string_view, 4> kProfileNames{"complete", "player", "operator",
                                                         "archive"};
 
+/// Indexed by SurfaceState.
+constexpr std::array<std::string_view, 3> kSurfaceStateNames{"present", "removed", "pending"};
+
 constexpr std::string_view kSettingsTemplate =
     R"(# Every machine needs the same copy of this file. Stop all nodes before you change it.
 version = {}
@@ -164,7 +167,7 @@ void read_surface_pairs(const TableReader& root, Rig& rig) {
         "pair", {0, static_cast<std::int64_t>(pair_count) - 1},
         static_cast<std::int64_t>(get_default_pair(index, tables.size(), pair_count)));
   }
-  for (std::size_t pair = 0; pair < pair_count; ++pair) {
+  for (std::size_t pair = 0; rig.revision == 0 && pair < pair_count; ++pair) {
     if (std::ranges::count(rig.surfaces, pair, &Surface::pair) == 0)
       root.reject_key("surfaces", fmt::format("has no surface for sink pair {}", pair));
   }
@@ -211,14 +214,30 @@ void read_nodes(const TableReader& root, ClusterConfig& config) {
   if (root.contains("spares")) read_spares(root.get_table("spares"), config, registry);
 }
 
+SurfaceState read_surface_state(const TableReader& table) {
+  const auto* const match = std::ranges::find(
+      kSurfaceStateNames, table.get_string("state", std::string(kSurfaceStateNames[0])));
+  if (match == kSurfaceStateNames.end())
+    table.reject_key("state",
+                     fmt::format("must be one of {}", fmt::join(kSurfaceStateNames, ", ")));
+  return static_cast<SurfaceState>(match - kSurfaceStateNames.begin());
+}
+
 std::vector<Surface> read_surfaces(const TableReader& root) {
   std::vector<Surface> surfaces;
   std::set<std::string> names;
   for (const TableReader& table : root.get_tables("surfaces", kMaxSurfaceCount)) {
-    table.reject_unknown_keys({"name", "optional", "output_delay_frames", "pair"});
+    table.reject_unknown_keys(
+        {"name", "optional", "output_delay_frames", "pair", "state", "added", "former_names"});
     surfaces.push_back({table.get_name("name"), table.get_boolean("optional", false),
                         table.get_integer("output_delay_frames", {0, kMaxOutputDelayFrames}, 0)});
-    if (!names.insert(surfaces.back().name).second) table.reject_key("name", "is a duplicate");
+    Surface& surface = surfaces.back();
+    surface.state = read_surface_state(table);
+    surface.is_added = table.get_boolean("added", false);
+    if (table.contains("former_names")) surface.former_names = table.get_strings("former_names");
+    for (const std::string& name : surface.list_names()) {
+      if (!names.insert(name).second) table.reject_key("name", "is a duplicate");
+    }
   }
   return surfaces;
 }
@@ -238,6 +257,7 @@ void read_settings(const TableReader& root, ClusterConfig& config) {
       kMegabyte * root.get_integer("frame_log_budget_mb", {1, kMaxFrameLogBudgetMegabytes},
                                    kDefaultFrameLogBudgetBytes / kMegabyte);
   config.cluster_id = root.get_name("cluster_id");
+  config.rig.revision = root.get_integer("rig_revision", {0, INT32_MAX}, 0);
   config.rig.frame_rate = root.parse_text("frame_rate", parse_frame_rate);
   config.rig.lead_frames = root.get_integer("lead_frames", {kMinLeadFrames, kMaxLeadFrames},
                                             get_default_lead_frames(config.rig.frame_rate));
@@ -298,8 +318,9 @@ NodeConfig make_default_node(const Rig& rig, NodeId node) {
                     .name = rig.get_node_name(node),
                     .role = rig.get_role(node),
                     .cluster_port = kDefaultClusterPort};
-  config.data_directory = "data/" + config.name;
-  if (config.role == Role::kPlayer) config.media_directory = "media/" + config.name;
+  const std::string original_name = rig.get_original_node_name(node);
+  config.data_directory = "data/" + original_name;
+  if (config.role == Role::kPlayer) config.media_directory = "media/" + original_name;
   if (config.role != Role::kPlayer) config.http_port = kDefaultHttpPort;
   if (config.role == Role::kVoter) config.osc_port = kDefaultOscPort;
   return config;
@@ -321,10 +342,10 @@ std::string_view get_profile_name(DirectoryProfile profile) {
 }
 
 void read_cluster_table(const TableReader& root, ClusterConfig& config) {
-  root.reject_unknown_keys({"version", "cluster_id", "frame_rate", "lead_frames",
-                            "render_window_us", "decode_us", "split_player_cores",
-                            "verify_mb_per_second", "repair_mb_per_second", "frame_log_budget_mb",
-                            "profile", "surfaces", "nodes", "spares", "control", "tls"});
+  root.reject_unknown_keys(
+      {"version", "cluster_id", "frame_rate", "lead_frames", "render_window_us", "decode_us",
+       "split_player_cores", "verify_mb_per_second", "repair_mb_per_second", "frame_log_budget_mb",
+       "profile", "rig_revision", "surfaces", "nodes", "spares", "control", "tls"});
   read_settings(root, config);
   if (root.contains("tls")) config.tls = read_tls_files(root.get_table("tls"), config.directory);
   config.rig.surfaces = read_surfaces(root);
@@ -341,6 +362,23 @@ Result<ClusterConfig> read_cluster_file(const std::filesystem::path& directory) 
   });
 }
 
+std::string format_surface_tables(const Rig& rig) {
+  std::string text;
+  for (const Surface& surface : rig.surfaces) {
+    text += fmt::format("\n[[surfaces]]\nname = {:?}\noptional = {}\noutput_delay_frames = {}\n",
+                        surface.name, surface.optional, surface.output_delay_frames);
+    if (rig.has_sink_pairs()) text += fmt::format("pair = {}\n", surface.pair);
+    if (surface.state != SurfaceState::kPresent) {
+      text += fmt::format("state = {:?}\n",
+                          kSurfaceStateNames.at(static_cast<std::size_t>(surface.state)));
+    }
+    if (surface.is_added) text += "added = true\n";
+    if (!surface.former_names.empty())
+      text += fmt::format("former_names = [{:?}]\n", fmt::join(surface.former_names, ", "));
+  }
+  return text;
+}
+
 void write_cluster_file(const ClusterConfig& config) {
   std::string text =
       fmt::format(kSettingsTemplate, kClusterFileVersion, config.cluster_id,
@@ -350,14 +388,11 @@ void write_cluster_file(const ClusterConfig& config) {
   if (config.profile != DirectoryProfile::kComplete) {
     text += fmt::format("profile = {:?}\n", get_profile_name(config.profile));
   }
+  if (config.rig.revision > 0) text += fmt::format("rig_revision = {}\n", config.rig.revision);
   text +=
       "\n# The cue log refers to surfaces by their order here. An optional surface leaves\n"
       "# service by itself while it is dark; any other blocks the cues that address it.";
-  for (const Surface& surface : config.rig.surfaces) {
-    text += fmt::format("\n[[surfaces]]\nname = {:?}\noptional = {}\noutput_delay_frames = {}\n",
-                        surface.name, surface.optional, surface.output_delay_frames);
-    if (config.rig.has_sink_pairs()) text += fmt::format("pair = {}\n", surface.pair);
-  }
+  text += format_surface_tables(config.rig);
   text += "\n# A host is an IPv4 address or a name. Directories are relative to this file.";
   for (const NodeConfig& node : config.nodes) text += format_node("nodes", node);
   for (const NodeConfig& spare : config.spares) text += format_node("spares", spare);

@@ -12,6 +12,8 @@ namespace cuelock {
 class TableReader;
 
 inline constexpr std::string_view kClusterFileName = "cluster.toml";
+/// In an operator's directory, all players refer to this one copy of the media.
+inline constexpr std::string_view kOperatorMediaDirectoryName = "media";
 inline constexpr std::int64_t kClusterFileVersion = 1;
 inline constexpr std::uint16_t kDefaultClusterPort = 7809;
 inline constexpr std::uint16_t kDefaultHttpPort = 7811;
@@ -43,6 +45,7 @@ void check_host_address(const TableReader& table, std::string_view key, const st
 void read_cluster_table(const TableReader& root, ClusterConfig& config);
 /// The result has no manifest, assets or secrets.
 [[nodiscard]] Result<ClusterConfig> read_cluster_file(const std::filesystem::path& directory);
+[[nodiscard]] std::string format_surface_tables(const Rig& rig);
 /// Omits `control`, `tls`, the frame log budget and the rates of single players. Writes the paths
 /// of the nodes as they are. Throws std::system_error.
 void write_cluster_file(const ClusterConfig& config);

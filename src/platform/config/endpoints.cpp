@@ -27,7 +27,8 @@ void move_node(const ClusterConfig& config, const NodeConfig& endpoint,
   if (!node.media_directory.empty()) node.media_directory = endpoint.media_directory;
   // Each generation starts empty. A disk and marker of an earlier one would look valid, although
   // another host has voted under this name since.
-  const std::string storage_name = fmt::format("{}.{}", node.name, assignment.generation);
+  const std::string storage_name =
+      fmt::format("{}.{}", config.get_process_name(node.id), assignment.generation);
   node.data_directory = endpoint.data_directory / storage_name;
   if (!node.marker_path.empty()) node.marker_path = config.get_marker_path(storage_name);
   // A spare that has become the node's configured host keeps the data that it wrote as a spare.
@@ -101,9 +102,9 @@ std::vector<NodeId> list_endpoint_ids(const ClusterConfig& config) {
 }
 
 std::optional<NodeConfig> find_endpoint(const ClusterConfig& config, std::string_view name) {
-  const auto endpoints = list_endpoints(config);
-  const auto match = std::ranges::find(endpoints, name, &NodeConfig::name);
-  return match == endpoints.end() ? std::nullopt : std::optional(*match);
+  if (const auto node = config.find_node(name)) return get_endpoint(config, *node);
+  const auto match = std::ranges::find(config.spares, name, &NodeConfig::name);
+  return match == config.spares.end() ? std::nullopt : std::optional(*match);
 }
 
 NodeId get_assigned_endpoint(const ClusterConfig& config, const HostTable& hosts, NodeId node) {
@@ -114,9 +115,10 @@ NodeId get_assigned_endpoint(const ClusterConfig& config, const HostTable& hosts
 
 std::optional<NodeId> find_assigned_node(const ClusterConfig& config, const HostTable& hosts,
                                          NodeId endpoint) {
-  if (is_spare(endpoint)) return hosts.find_node(config.get_node(endpoint).name);
-  return get_assigned_endpoint(config, hosts, endpoint) == endpoint ? std::optional(endpoint)
-                                                                    : std::nullopt;
+  const auto node = is_spare(endpoint) ? hosts.find_node(config.get_node(endpoint).name) : endpoint;
+  const bool runs_node = node && get_assigned_endpoint(config, hosts, *node) == endpoint &&
+                         !config.rig.is_absent(*node);
+  return runs_node ? node : std::nullopt;
 }
 
 std::filesystem::path get_generation_directory(const ClusterConfig& config,
@@ -196,7 +198,7 @@ void update_replacements_file(const ClusterConfig& config, const HostTable& host
       kFormatVersion, config.cluster_id);
   for (const auto& [node, generation, spare] : stored.list_assignments()) {
     text += fmt::format("\n[[nodes]]\nname = {:?}\ngeneration = {}\nspare = {:?}\n",
-                        config.get_node(node).name, generation, spare);
+                        config.get_process_name(node), generation, spare);
   }
   write_file(config.directory / kFileName, text);
 }

@@ -48,7 +48,8 @@ Result<> compare_settings(const std::string& stored, const std::string& configur
 }  // namespace
 
 std::string format_identity(const ClusterConfig& config) {
-  const Rig& rig = config.rig;
+  Rig rig = config.rig.revert_names();
+  std::erase_if(rig.surfaces, std::mem_fn(&Surface::is_added));
   auto text = fmt::format(
       "version = {}\ncluster_id = {}\nvoter_count = {}\nframe_rate = {}\nsurface_count = {}\n",
       kFormatVersion, config.cluster_id, rig.voter_count, format_frame_rate(rig.frame_rate),

@@ -102,8 +102,8 @@ void MarkerFile::write_member_marker(std::string_view bytes) {
 
 std::filesystem::path get_player_marker_path(const ClusterConfig& config,
                                              const NodeConfig& player) {
-  return config.get_marker_path(
-      fmt::format("{}-{}-{}", player.name, player.host, player.cluster_port));
+  return config.get_marker_path(fmt::format("{}-{}-{}", config.get_process_name(player.id),
+                                            player.host, player.cluster_port));
 }
 
 bool has_changed_since_log_write(const std::filesystem::path& path,

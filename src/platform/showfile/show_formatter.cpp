@@ -170,7 +170,7 @@ std::string format_show(const Show& show, const Rig& rig, std::string_view base_
 }
 
 std::string compute_revision(const Show& show, const Rig& rig) {
-  return fmt::format("{:016x}", hash_bytes(format_show(show, rig)));
+  return fmt::format("{:016x}", hash_bytes(format_show(show, rig.revert_names())));
 }
 
 }  // namespace cuelock

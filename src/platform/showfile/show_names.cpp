@@ -50,10 +50,12 @@ std::optional<Value> ShowNames::NameMap<Value>::find_value(const std::string& na
 }
 
 ShowNames::ShowNames(const Rig& rig) : rig_(rig) {
-  surface_sets_.add_name(std::string(kAllSurfacesName), rig.get_all_surfaces());
+  surface_sets_.add_name(std::string(kAllSurfacesName), rig.get_addressable_surfaces());
   for (SurfaceId id; id.value < rig.surfaces.size(); ++id) {
-    surfaces_.add_name(rig.surfaces[id.value].name, id);
-    surface_sets_.add_name(rig.surfaces[id.value].name, {id});
+    for (const std::string& name : rig.surfaces[id.value].list_names()) {
+      surfaces_.add_name(name, id);
+      surface_sets_.add_name(name, {id});
+    }
   }
   for (AssetId id; id.value < rig.assets.size(); ++id) {
     assets_.add_name(rig.assets[id.value].name, id);
@@ -101,7 +103,9 @@ Result<SurfaceSet> ShowNames::find_range(const std::string& name) const {
   if (*first > *last) {
     return make_error("the range {:?} must name two surfaces in the order of the rig", name);
   }
-  if (is_ambiguous_range(*first, *last, rig_)) {
+  // Renaming a surface does not invalidate the ranges that contain it.
+  if (is_ambiguous_range(*first, *last, rig_) &&
+      is_ambiguous_range(*first, *last, rig_.revert_names())) {
     return make_error(
         "the range {:?} has other surfaces in the order of the rig than by their numbers; list the "
         "names",

@@ -132,15 +132,17 @@ std::uint64_t hash_settings(const ClusterConfig& config) {
                   rig.lead_frames, rig.render_window.count(), rig.media_version.value,
                   config.decode_us, config.frame_log_budget_bytes);
   for (const Surface& surface : rig.surfaces) {
-    text += fmt::format("\n{} {} {}", surface.name, surface.optional, surface.output_delay_frames);
+    text += fmt::format("\n{} {} {}", surface.get_original_name(), surface.optional,
+                        surface.output_delay_frames);
   }
   if (rig.has_sink_pairs()) {
     text += fmt::format("\n{}\n", fmt::join(rig.racks, " "));
     for (const Surface& surface : rig.surfaces) text += fmt::format("{} ", surface.pair);
   }
   for (const NodeConfig& endpoint : list_endpoints(config)) {
-    text += fmt::format("\n{} {} {} {} {}", endpoint.name, fmt::join(endpoint.list_hosts(), ","),
-                        endpoint.cluster_port, endpoint.http_port, endpoint.osc_port);
+    text += fmt::format("\n{} {} {} {} {}", config.get_process_name(endpoint.id),
+                        fmt::join(endpoint.list_hosts(), ","), endpoint.cluster_port,
+                        endpoint.http_port, endpoint.osc_port);
   }
   return hash_bytes(text);
 }

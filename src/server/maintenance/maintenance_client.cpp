@@ -67,6 +67,7 @@ MaintenanceClient::MaintenanceClient(const ClusterConfig& config, NodeId endpoin
                                      Duration connect_timeout)
     : config_(config),
       endpoint_(get_endpoint(config, endpoint)),
+      process_name_(config.get_process_name(endpoint)),
       connect_timeout_(connect_timeout) {}
 
 MaintenanceClient MaintenanceClient::create_for_node(const ClusterConfig& config, NodeId node) {
@@ -98,7 +99,7 @@ Result<Reply> MaintenanceClient::send_request(const MaintenanceRequest& request,
 template <typename Reply>
 Result<Reply> MaintenanceClient::request_message(MaintenanceVerb verb,
                                                  const HostAssignment& assignment) const {
-  return send_request<Reply>({verb, endpoint_.name, assignment}, [](SecureStream& stream) {
+  return send_request<Reply>({verb, process_name_, assignment}, [](SecureStream& stream) {
     return decode_maintenance_message<Reply>(stream.receive_message(kMaxMaintenanceReplyBytes));
   });
 }
@@ -109,13 +110,17 @@ Result<EndpointState> MaintenanceClient::get_state() const {
 
 Result<HostInspection> MaintenanceClient::inspect_host() const {
   return send_request<HostInspection>(
-      {MaintenanceVerb::kInspect, endpoint_.name}, [](SecureStream& stream) {
+      {MaintenanceVerb::kInspect, process_name_}, [](SecureStream& stream) {
         return decode_inspection(stream.receive_message(kMaxMaintenanceReplyBytes));
       });
 }
 
 Result<TlsInspection> MaintenanceClient::inspect_tls() const {
   return request_message<TlsInspection>(MaintenanceVerb::kInspectTls);
+}
+
+Result<LayoutState> MaintenanceClient::get_layout() const {
+  return request_message<LayoutState>(MaintenanceVerb::kGetLayout);
 }
 
 Result<LoadedLinks> MaintenanceClient::measure_loaded_links() const {
@@ -138,7 +143,7 @@ Result<ClockReading> MaintenanceClient::read_clock() const {
       return reading.replied_at - reading.sent_at;
     });
   };
-  return send_request<ClockReading>({MaintenanceVerb::kReadClock, endpoint_.name},
+  return send_request<ClockReading>({MaintenanceVerb::kReadClock, process_name_},
                                     exchange_readings);
 }
 
@@ -153,7 +158,7 @@ Result<std::string> MaintenanceClient::record_trace(const std::stop_token& stop)
     for (auto part = receive_part(); !part.empty(); part = receive_part()) trace += part;
     return trace;
   };
-  return send_request<std::string>({MaintenanceVerb::kTrace, endpoint_.name}, receive_trace);
+  return send_request<std::string>({MaintenanceVerb::kTrace, process_name_}, receive_trace);
 }
 
 Result<EndpointState> MaintenanceClient::propose_assignment(
@@ -163,7 +168,7 @@ Result<EndpointState> MaintenanceClient::propose_assignment(
 
 Result<std::string> MaintenanceClient::read_recent_log() const {
   return send_request<std::string>(
-      {MaintenanceVerb::kReadLog, endpoint_.name},
+      {MaintenanceVerb::kReadLog, process_name_},
       [](SecureStream& stream) { return stream.receive_message(kMaxMaintenanceReplyBytes); });
 }
 
@@ -177,7 +182,7 @@ Result<EndpointState> MaintenanceClient::restart_process() const {
 
 Result<bool> MaintenanceClient::run_with_restart_lock(const LockedTask& run_task) const {
   return send_request<bool>(
-      {MaintenanceVerb::kLockRestarts, endpoint_.name}, [&](SecureStream& stream) {
+      {MaintenanceVerb::kLockRestarts, process_name_}, [&](SecureStream& stream) {
         auto is_locked =
             decode_maintenance_message<bool>(stream.receive_message(kMaxMaintenanceReplyBytes));
         if (is_locked.value_or(false)) run_task([&] { stream.send_message({}); });
@@ -188,21 +193,21 @@ Result<bool> MaintenanceClient::run_with_restart_lock(const LockedTask& run_task
 Result<std::uint64_t> MaintenanceClient::collect_logs(
     const std::filesystem::path& data_directory) const {
   return send_request<std::uint64_t>(
-      {MaintenanceVerb::kCollect, endpoint_.name},
+      {MaintenanceVerb::kCollect, process_name_},
       [&](SecureStream& stream) { return receive_logs(stream, data_directory); });
 }
 
 Result<std::uint64_t> MaintenanceClient::collect_frame_logs(
     const HostAssignment& assignment, const std::filesystem::path& data_directory) const {
   return send_request<std::uint64_t>(
-      {MaintenanceVerb::kCollectFrames, endpoint_.name, assignment},
+      {MaintenanceVerb::kCollectFrames, process_name_, assignment},
       [&](SecureStream& stream) { return receive_logs(stream, data_directory); });
 }
 
 SecureStream MaintenanceClient::open_media_stream(const StopSignal& stop) const {
   const auto addresses = unwrap_result(resolve_rig_host(
       config_, endpoint_, endpoint_.cluster_port + kDeferredPortOffset, connect_timeout_));
-  return open_maintenance_stream(config_, {MaintenanceVerb::kPushMedia, endpoint_.name}, {},
+  return open_maintenance_stream(config_, {MaintenanceVerb::kPushMedia, process_name_}, {},
                                  addresses, connect_timeout_, stop);
 }
 

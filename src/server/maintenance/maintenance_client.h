@@ -35,6 +35,7 @@ class MaintenanceClient {
   [[nodiscard]] Result<EndpointState> get_state() const;
   [[nodiscard]] Result<HostInspection> inspect_host() const;
   [[nodiscard]] Result<TlsInspection> inspect_tls() const;
+  [[nodiscard]] Result<LayoutState> get_layout() const;
   [[nodiscard]] Result<LoadedLinks> measure_loaded_links() const;
   /// Of several readings, the one with the shortest round trip.
   [[nodiscard]] Result<ClockReading> read_clock() const;
@@ -66,6 +67,7 @@ class MaintenanceClient {
 
   const ClusterConfig& config_;
   NodeConfig endpoint_;
+  std::string process_name_;
   Duration connect_timeout_;
 };
 

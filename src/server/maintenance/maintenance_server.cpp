@@ -1,5 +1,7 @@
 #include "maintenance/maintenance_server.h"
 
+#include "config/cluster_file.h"
+#include "config/rig_layout.h"
 #include "maintenance/host_inspection.h"
 #include "maintenance/link_measurement.h"
 #include "maintenance/log_transfer.h"
@@ -18,10 +20,19 @@ void send_clock_readings(SecureStream& stream) {
   }
 }
 
+LayoutState get_layout_state(const LocalEndpoint& endpoint) {
+  const ClusterConfig& config = endpoint.config;
+  const auto installed = read_cluster_file(config.directory);
+  if (!installed) return {.error = installed.error().message};
+  return {.installed_layout = format_layout(*installed),
+          .table_hash = hash_node_table(config),
+          .view_hash = hash_surface_view(config, endpoint.settings.id)};
+}
+
 SecureStream open_peer_stream(const LocalEndpoint& endpoint, NodeId peer, const StopSignal& stop) {
   const ClusterConfig& config = endpoint.config;
   return open_maintenance_stream(config,
-                                 {MaintenanceVerb::kPushMedia, get_endpoint(config, peer).name},
+                                 {MaintenanceVerb::kPushMedia, config.get_process_name(peer)},
                                  endpoint.get_source_addresses(),
                                  get_deferred_addresses(endpoint.resolver.get_addresses(peer)),
                                  kMaintenanceConnectTimeout, stop);
@@ -59,7 +70,8 @@ void MaintenanceServer::serve_connection(Connection connection, const StopSignal
   stream.send_message({});
   const auto request = decode_maintenance_message<MaintenanceRequest>(
       stream.receive_message(kMaxMaintenanceRequestBytes));
-  if (!request || request->endpoint != endpoint_.settings.name) return;
+  if (!request || request->endpoint != endpoint_.config.get_process_name(endpoint_.settings.id))
+    return;
   is_authenticated = true;
   stream.set_timeout(kBulkTransferTimeout);
   if (request->verb == MaintenanceVerb::kInspect) {
@@ -80,6 +92,8 @@ void MaintenanceServer::serve_connection(Connection connection, const StopSignal
     trace_exchange_.serve_client(stream, on_input_);
   } else if (request->verb == MaintenanceVerb::kPushMedia) {
     media_replica_.serve_client(stream, stop);
+  } else if (request->verb == MaintenanceVerb::kGetLayout) {
+    stream.send_message(encode_maintenance_message(get_layout_state(endpoint_)));
   } else if (request->verb == MaintenanceVerb::kMeasureLoad) {
     stream.send_message(
         encode_maintenance_message(measure_loaded_links(endpoint_, announcer_.get_hosts())));

@@ -13,7 +13,7 @@ namespace cuelock {
 // NOLINTBEGIN(readability-identifier-naming): the macros declare Boost's names.
 BOOST_DESCRIBE_ENUM(MaintenanceVerb, kGetState, kInspect, kAssign, kRestart, kCollect,
                     kCollectFrames, kInspectTls, kLockRestarts, kReadClock, kMeasureLoad, kTrace,
-                    kPushMedia, kShutDown, kReadLog)
+                    kPushMedia, kShutDown, kReadLog, kGetLayout)
 BOOST_DESCRIBE_STRUCT(NodeId, (), (value))
 BOOST_DESCRIBE_STRUCT(Incarnation, (), (value))
 BOOST_DESCRIBE_STRUCT(HostAssignment, (), (node, generation, spare))
@@ -30,6 +30,7 @@ BOOST_DESCRIBE_STRUCT(HostInspection, (),
                        free_disk_bytes, media_versions, media_error, exposed_secrets,
                        loses_markers_at_logout, input_errors, foreign_directories))
 BOOST_DESCRIBE_STRUCT(TlsInspection, (), (error, certificate_chain))
+BOOST_DESCRIBE_STRUCT(LayoutState, (), (error, installed_layout, table_hash, view_hash))
 // NOLINTEND(readability-identifier-naming)
 
 template <typename Value>
@@ -66,6 +67,8 @@ template std::string encode_maintenance_message(const HostInspection&);
 template std::string encode_maintenance_message(const LoadedLinks&);
 template std::string encode_maintenance_message(const TlsInspection&);
 template std::string encode_maintenance_message(const HostAssignment&);
+template std::string encode_maintenance_message(const LayoutState&);
+template Result<LayoutState> decode_maintenance_message(std::string_view);
 template Result<bool> decode_maintenance_message(std::string_view);
 template Result<std::int64_t> decode_maintenance_message(std::string_view);
 template Result<MaintenanceRequest> decode_maintenance_message(std::string_view);

@@ -38,7 +38,8 @@ enum class MaintenanceVerb : std::uint8_t {
   kTrace,
   kPushMedia,  ///< See transfer/push_protocol.h.
   kShutDown,
-  kReadLog,  ///< See recent_log.h.
+  kReadLog,    ///< See recent_log.h.
+  kGetLayout,  ///< The reply is a LayoutState.
 };
 
 inline constexpr int kClockReadingCount = 32;
@@ -118,6 +119,17 @@ struct TlsInspection {
   /// Empty if it could use its certificate and key.
   std::string error;
   std::string certificate_chain;  ///< PEM
+};
+
+/// See config/rig_layout.h.
+struct LayoutState {
+  /// Empty unless the endpoint cannot read or write its cluster.toml.
+  std::string error;
+  /// The layout that the process would start with.
+  std::string installed_layout;
+  /// The results of `hash_node_table` and `hash_surface_view` for the running process.
+  std::uint64_t table_hash = 0;
+  std::uint64_t view_hash = 0;
 };
 
 /// The fields of a HostInspection differ between versions of the program.

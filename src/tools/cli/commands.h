@@ -16,6 +16,7 @@ void add_nodes_command(CLI::App& program);
 
 // Deployment
 void add_rig_command(CLI::App& program);
+void add_rig_change_commands(CLI::App& rig);
 void add_preflight_command(CLI::App& program);
 void add_replace_command(CLI::App& program);
 void add_restart_command(CLI::App& program);

@@ -138,7 +138,7 @@ void add_rig_command(CLI::App& program) {
   const auto print_result = [arguments](const RigPlan& plan) {
     return print_plan(plan, arguments->json);
   };
-  CLI::App& rig = *program.add_subcommand("rig", "Turn a rig file into a directory for each host");
+  CLI::App& rig = *program.add_subcommand("rig", "Deploy a rig file, or change a running cluster");
   rig.require_subcommand(1)->footer("Example: cuelock rig generate rig.toml hosts");
   CLI::App& check = add_command(rig, "check", "Check a rig file and list its hosts", [=] {
     return read_rig_file(arguments->rig_path, generate_cluster_id()).map(print_result);
@@ -164,6 +164,7 @@ void add_rig_command(CLI::App& program) {
                   "Update the cluster to which this directory of a voter's host belongs")
       ->type_name("DIR")
       ->check(CLI::Validator(CLI::ExistingDirectory).description(""));
+  add_rig_change_commands(rig);
 }
 
 void add_replace_command(CLI::App& program) {

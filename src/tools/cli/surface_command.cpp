@@ -1,16 +1,44 @@
 #include "cli/commands.h"
 #include "cli/submission.h"
+#include "config/client_config.h"
 
 namespace cuelock {
 namespace {
+
+/// A group takes one request per member, whose id is the given one followed by the member's name.
+Result<ExitStatus> submit_service_changes(const SubmissionArguments& arguments) {
+  const auto config = load_client_config(arguments.directory);
+  if (!config) return tl::unexpected(config.error());
+  NameIndex names(config->rig);
+  const std::string name(arguments.fields.at("surface").as_string());
+  if (names.find_surface(name)) return submit_fields(arguments);
+  if (const auto result = ClusterClient(*config).add_surface_groups(names); !result)
+    return report_failure(result.error().message);
+  const auto members = names.find_surfaces(name);
+  if (!members) return make_error("{:?} is not a surface, a group or \"all\"", name);
+  auto exit_status = ExitStatus::kSuccess;
+  for (const auto id : (*members & config->rig.get_surfaces(SurfaceState::kPresent)).to_vector()) {
+    const std::string& member = config->rig.surfaces[id.value].name;
+    SubmissionArguments single = arguments;
+    single.fields["surface"] = member;
+    single.extra_output["surface"] = member;
+    if (auto* const request_id = single.fields.if_contains("request_id"))
+      request_id->as_string().append("-" + member);
+    auto result = submit_fields(single);
+    if (!result) return result;
+    exit_status = std::max(exit_status, *result);
+  }
+  return exit_status;
+}
 
 void add_service_change(CLI::App& parent, const std::string& name, const std::string& description,
                         bool in_service) {
   auto arguments = std::make_shared<SubmissionArguments>();
   arguments->fields["in_service"] = in_service;
-  CLI::App& command =
-      add_command(parent, name, description, [arguments] { return submit_fields(*arguments); });
-  add_field_option<std::string>(command, "NAME", arguments->fields, "surface", "Surface name")
+  CLI::App& command = add_command(parent, name, description,
+                                  [arguments] { return submit_service_changes(*arguments); });
+  add_field_option<std::string>(command, "NAME", arguments->fields, "surface",
+                                "A surface, a group of the show, or \"all\"")
       ->required();
   add_submission_options(command, *arguments);
 }

@@ -48,7 +48,8 @@ Result<std::vector<NodeId>> list_directory_nodes(const ClusterConfig& config,
   if (!units) return tl::unexpected(units.error());
   std::vector<NodeId> nodes;
   for (const NodeConfig& endpoint : list_endpoints(config)) {
-    if (has_units && units->find(fmt::format("@{}.service", endpoint.name)) == std::string::npos)
+    if (has_units && units->find(fmt::format(
+                         "@{}.service", config.get_process_name(endpoint.id))) == std::string::npos)
       continue;
     const auto is_local = resolver.is_local_endpoint(endpoint);
     if (!is_local) print_error(fmt::format("{}: {}", endpoint.name, is_local.error().message));

@@ -321,7 +321,8 @@ Result<Reply> ClusterClient::send_sink_command(SinkVerb verb, NodeId player) con
   constexpr std::array kEndpoints{kMute, kRestore, kTakeover, kDrain, kDrain};
   const Route& route = get_route(kEndpoints.at(static_cast<std::size_t>(verb)));
   boost::json::object body;
-  if (route.reads_json()) body["player"] = config_.rig.get_node_name(player);
+  // A sink without a partner learns new names only at its next restart.
+  if (route.reads_json()) body["player"] = config_.rig.get_original_node_name(player);
   if (route.endpoint == kDrain) body["drained"] = verb == SinkVerb::kDrain;
   const auto read_reply = [&](const HttpResponse& response) {
     return parse_json(response.body).and_then([&](const auto& json) {

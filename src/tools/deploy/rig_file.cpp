@@ -17,13 +17,7 @@
 namespace cuelock {
 namespace {
 
-constexpr std::int64_t kFormatVersion = 1;
 constexpr std::size_t kMaxHostCount = 2048;
-/// Each further process of a host has its ports this much higher.
-constexpr int kPortStride = 10;
-constexpr std::string_view kPlayersRisk = "players_share_rack";
-constexpr std::string_view kVotersRisk = "voters_share_rack";
-constexpr std::string_view kSinksRisk = "sinks_share_rack";
 constexpr std::array kRisks{kPlayersRisk, kVotersRisk, kSinksRisk};
 
 /// A missing key gives an empty list.
@@ -35,8 +29,9 @@ std::vector<std::string> get_optional_strings(const TableReader& table, std::str
 
 class RigReader {
  public:
-  RigReader(const TableReader& root, const std::string& cluster_id)
+  RigReader(const TableReader& root, const std::string& cluster_id, RigFileUse use)
       : root_(root),
+        is_new_cluster_(use == RigFileUse::kNewCluster),
         accepted_risks_(get_optional_strings(root, "accepted_risks")),
         cluster_{{"version", kClusterFileVersion},
                  {"cluster_id", cluster_id},
@@ -69,8 +64,11 @@ class RigReader {
   void read_settings() {
     const TableReader settings = root_.get_table("settings");
     for (const auto& [key, value] : settings.get_toml_table()) {
-      if (!cluster_.insert(key, value).second) settings.reject_key(key, "is not a setting");
+      if (key == "rig_revision" || !cluster_.insert(key, value).second)
+        settings.reject_key(key, "is not a setting");
     }
+    // Every surface of a sink pair may have been removed.
+    if (!is_new_cluster_) cluster_.insert("rig_revision", 1);
   }
 
   void read_hosts() {
@@ -164,6 +162,9 @@ class RigReader {
   }
 
   void read_surface(const TableReader& table) {
+    table.reject_unknown_keys({"name", "players", "optional", "output_delay_frames", "pair"});
+    if (table.contains("pair"))
+      plan_.paired_surfaces.insert(SurfaceId(cluster_["surfaces"].as_array()->size()));
     const Rig rig{.surfaces = {{table.get_name("name")}}};
     const auto names = table.get_strings("players");
     if (names.size() != kSlotCount) {
@@ -194,7 +195,7 @@ class RigReader {
       add_endpoint("spares", name, find_host(root_, "spares", host_name), Role::kVoter);
     }
     for (const auto& [name, host] : plan_.hosts) {
-      if (host.endpoints.empty()) {
+      if (is_new_cluster_ && host.endpoints.empty()) {
         root_.get_table("hosts").reject_key(name, "runs nothing; remove it or add it to spares");
       }
     }
@@ -219,8 +220,12 @@ class RigReader {
 
   void read_groups() {
     ShowNames names(plan_.config.rig);
+    if (root_.contains("groups")) plan_.group_definitions.emplace();
     for (const TableReader& table : root_.get_optional_tables("groups", kMaxGroupCount)) {
       table.reject_unknown_keys({"name", "surfaces"});
+      plan_.group_definitions.value().push_back(
+          {table.get_name("name"), table.get_strings("surfaces")});
+      if (!is_new_cluster_) continue;
       plan_.groups.push_back(
           {table.get_name("name"),
            table.require_value("surfaces", names.find_surfaces(table.get_strings("surfaces")))});
@@ -248,6 +253,7 @@ class RigReader {
   }
 
   const TableReader& root_;
+  const bool is_new_cluster_;
   const std::vector<std::string> accepted_risks_;
   toml::table cluster_;
   RigPlan plan_;
@@ -255,14 +261,15 @@ class RigReader {
 
 }  // namespace
 
-Result<RigPlan> read_rig_file(const std::filesystem::path& path, const std::string& cluster_id) {
+Result<RigPlan> read_rig_file(const std::filesystem::path& path, const std::string& cluster_id,
+                              RigFileUse use) {
   RigPlan plan;
   const auto read_root = [&](const TableReader& root) {
     root.reject_unknown_keys({"version", "voters", "sink", "sinks", "spares", "accepted_risks",
                               "settings", "hosts", "surfaces", "groups"});
-    plan = RigReader(root, cluster_id).read_plan();
+    plan = RigReader(root, cluster_id, use).read_plan();
   };
-  return read_toml_file(path, kFormatVersion, read_root).map([&] { return std::move(plan); });
+  return read_toml_file(path, kRigFileVersion, read_root).map([&] { return std::move(plan); });
 }
 
 }  // namespace cuelock
