@@ -145,17 +145,8 @@ Result<> run_role(const LocalEndpoint& endpoint, EventLoop& loop, bool& needs_st
   return {};
 }
 
-}  // namespace
-
-Result<StopReason> run_endpoint(ClusterConfig config, const NodeConfig& endpoint) {
-  if (config.profile != DirectoryProfile::kComplete &&
-      (config.profile != DirectoryProfile::kPlayer || endpoint.http_port != 0)) {
-    return make_error("{} lacks the secrets of {}; use the directory of its host",
-                      config.directory.string(), endpoint.name);
-  }
-  const TerminationSignal termination;
-  prefault_heap();
-  start_logger(config, endpoint);
+Result<StopReason> run_assigned_nodes(ClusterConfig& config, const NodeConfig& endpoint,
+                                      const TerminationSignal& termination) {
   const EndpointResolver resolver(config, log_lookup);
   if (!wait_for_addresses(resolver, endpoint.id, termination)) return StopReason::kSignal;
   const auto cores = list_allowed_cores();
@@ -184,6 +175,28 @@ Result<StopReason> run_endpoint(ClusterConfig config, const NodeConfig& endpoint
     apply_host_table(config, loop.get_context().hosts);
   }
   return StopReason::kSignal;
+}
+
+}  // namespace
+
+Result<StopReason> run_endpoint(ClusterConfig config, const NodeConfig& endpoint) {
+  if (config.profile != DirectoryProfile::kComplete &&
+      (config.profile != DirectoryProfile::kPlayer || endpoint.http_port != 0)) {
+    return make_error("{} lacks the secrets of {}; use the directory of its host",
+                      config.directory.string(), endpoint.name);
+  }
+  const TerminationSignal termination;
+  prefault_heap();
+  start_logger(config, endpoint);
+  // The caller prints the error too, but `cuelock logs` has only the logger's lines.
+  try {
+    auto reason = run_assigned_nodes(config, endpoint, termination);
+    if (!reason) spdlog::error("exiting: {}", reason.error().message);
+    return reason;
+  } catch (const std::exception& error) {
+    spdlog::error("exiting: {}", error.what());
+    throw;
+  }
 }
 
 }  // namespace cuelock

@@ -1,5 +1,6 @@
 #include "maintenance/recent_log.h"
 
+#include <fcntl.h>
 #include <spdlog/sinks/rotating_file_sink.h>
 
 #include "maintenance/messages.h"
@@ -18,8 +19,13 @@ std::string get_recent_log_path(const ClusterConfig& config, const NodeConfig& e
 }  // namespace
 
 spdlog::sink_ptr open_recent_log(const ClusterConfig& config, const NodeConfig& endpoint) {
+  spdlog::file_event_handlers handlers;
+  // A restart executes the program again.
+  handlers.after_open = [](const std::string& /*path*/, std::FILE* file) {
+    ::fcntl(::fileno(file), F_SETFD, FD_CLOEXEC);
+  };
   return std::make_shared<spdlog::sinks::rotating_file_sink_mt>(
-      get_recent_log_path(config, endpoint), kRecentLogFileBytes, 1);
+      get_recent_log_path(config, endpoint), kRecentLogFileBytes, 1, false, handlers);
 }
 
 void send_recent_log(SecureStream& stream, const ClusterConfig& config,

@@ -147,7 +147,7 @@ def test_rig_is_installed_and_repaired_under_load(machines):
     cues = map(json.loads, run_command("cuelock export cues tonight").splitlines())
     assert expected_frames.items() <= {(cue["request_id"], cue["assigned_frame"]) for cue in cues}
     load_own_show(machines)
-    assert "stopping for `cuelock restart`" in run_command(*list_blocks("Read the logs"))
+    assert run_command(*list_blocks("Read the logs")).count("[sink] [info] started on") >= 2
     run_command("".join(list_blocks("Back up and restore")))
     assert "Stopped 11 of 11" in run_command(*list_blocks("Shut down"))
 

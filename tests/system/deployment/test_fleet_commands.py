@@ -128,4 +128,6 @@ def test_logs_have_the_lines_from_before_a_crash(cluster):
     cluster.start_nodes(["sink-1"])
     wait_for_maintenance_port(cluster, "sink-1")
     wait_until(lambda: read_starts("sink-1") == ["sink-1"] * 2, "both starts of sink-1")
+    run_cuelock("node", cluster.directory, "sink-1", expected_status=1)
+    assert "[error] exiting: cannot bind" in cluster.run_command("logs", "sink-1").stdout
     assert "sink-9" in cluster.run_command("logs", "sink-9", expected_status=2).stderr
