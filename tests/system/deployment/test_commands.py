@@ -1,15 +1,17 @@
 """The commands and the HTTP interface as an operator uses them: exit statuses and bad input."""
 
 import json
+import re
 import shutil
 import signal
+import subprocess
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 from harness.background import list_node_process_ids, start_cuelock
-from harness.cluster import COMMAND_TIMEOUT_S, Cluster, run_cuelock
+from harness.cluster import COMMAND_TIMEOUT_S, REPOSITORY, Cluster, run_cuelock
 from harness.waiting import wait_until
 
 STOP = {"type": "stop", "surfaces": ["surface-0"], "layer": 0}
@@ -213,3 +215,11 @@ def test_demo_leaves_no_process(tmp_path, is_interrupted):
         output, _ = demo.communicate(timeout=COMMAND_TIMEOUT_S)
         assert (demo.returncode != 0) == is_interrupted, output
         assert list_node_process_ids(tmp_path) == []
+
+
+def test_trial_script_has_the_same_default_of_sinks_as_init():
+    trial_help = subprocess.check_output(
+        [REPOSITORY / "packaging/cuelock-trial", "--help"], text=True
+    )
+    (default,) = re.findall(r"per \d+ surfaces", run_cuelock("init", "--help").stdout)
+    assert default in trial_help
