@@ -2,7 +2,10 @@
 
 **Problem.** With one sink by default, the first rig that anybody made had a single point of failure, and the demo hid the pairs.
 
-**Decision.** `init`, `demo`, `bench` and `cuelock-trial` create a pair per 48 surfaces. A rig file still names its sinks, and an existing cluster keeps its one.
+**Decision.** `init`, `demo`, `bench` and `cuelock-trial` create a pair per 32 surfaces. A rig file still names its sinks, and an existing cluster keeps its one.
+
+The design had 48 per pair. In the simulated tour rig of 128 surfaces, with 15 bursts at the worst phases, 16 per pair had 97.3% of the cues on time, 32 had
+100%, 43 had 95.7%, and 48 had 71.6% with blank ticks. On the emulator with 48 surfaces and two networks, one pair had 91.7% and two had 99.9%.
 
 Before the change, every command was run by hand on one pair and on three, and in these situations:
 

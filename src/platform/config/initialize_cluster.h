@@ -14,8 +14,8 @@ namespace cuelock {
 /// Every sample asset has at least this many frames.
 inline constexpr std::int64_t kMinSampleFrameCount = 600;
 
-/// `packaging/cuelock-trial` repeats this number.
-inline constexpr std::size_t kMaxDefaultPairSurfaceCount = 48;
+/// journal/default-pairs.md has the measurements. `packaging/cuelock-trial` repeats this number.
+inline constexpr std::size_t kMaxDefaultPairSurfaceCount = 32;
 
 /// The options of `cuelock init`.
 struct InitOptions {

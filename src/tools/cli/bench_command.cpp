@@ -45,8 +45,6 @@ void apply_rig_defaults(const RigDefaults& defaults, const CLI::App& command,
   if (options.uses_running_rig()) return;
   auto& cluster = options.cluster;
   if (command.count("--surfaces") == 0) cluster.surface_count = defaults.surface_count;
-  if (command.count("--sinks") == 0)
-    cluster.sink_count = 2 * (((cluster.surface_count - 1) / defaults.surfaces_per_pair) + 1);
 }
 
 BenchmarkOptions apply_scenario(const Scenario& scenario, const BenchArguments& arguments) {

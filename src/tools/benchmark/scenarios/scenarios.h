@@ -10,8 +10,6 @@ namespace cuelock {
 /// Replaces the defaults of the options with these names.
 struct RigDefaults {
   std::size_t surface_count = 0;
-  /// Determines --sinks.
-  std::size_t surfaces_per_pair = 0;
   std::size_t console_count = 0;
   std::size_t burst_size = 0;
 };
