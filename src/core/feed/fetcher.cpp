@@ -27,7 +27,7 @@ void Fetcher::announce_position(NodeId source, LogPosition position) {
   if (log_.get_last_position() >= target_) {
     // Forced fetches may have backed off, but this gap is new.
     attempt_count_ = 0;
-    wait_start_ = kDistantPast;
+    wait_start_ = is_gap_tolerated_ ? context_.now : kDistantPast;
   }
   target_ = std::max(target_, position);
   if (std::ranges::count(announcers_, source) == 0) announcers_.push_back(source);
@@ -50,9 +50,11 @@ void Fetcher::observe_update(NodeId source, const FeedUpdate& update, bool log_c
   if (log_.contains(end)) matched_ = end;
   // Only progress triggers the next fetch, so duplicated batches do not multiply.
   if (log_changed) {
+    const bool is_fetch_answer = attempt_count_ > 0 && source == last_queried_;
     source_ = source;
     attempt_count_ = 0;
-    wait_start_ = update.continued ? context_.now : kDistantPast;
+    wait_start_ =
+        update.continued || (is_gap_tolerated_ && !is_fetch_answer) ? context_.now : kDistantPast;
   }
 }
 

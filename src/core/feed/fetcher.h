@@ -26,6 +26,8 @@ class Fetcher {
 
   /// Asks the next fallback source once. Its answer carries its release.
   void query_fallback_source(LogPosition release);
+  /// If pushed entries take a longer route than their announcement, a new gap waits for a timeout.
+  void set_gap_tolerated(bool is_tolerated) { is_gap_tolerated_ = is_tolerated; }
   void set_recovery_forced(bool is_forced) { recovery_forced_ = is_forced; }
 
  private:
@@ -46,6 +48,7 @@ class Fetcher {
   LocalTime wait_start_ = kDistantPast;
   int attempt_count_ = 0;
   bool recovery_forced_ = false;
+  bool is_gap_tolerated_ = false;
 };
 
 }  // namespace cuelock

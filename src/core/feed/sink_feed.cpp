@@ -31,6 +31,11 @@ std::vector<NodeId> list_fed_sinks(const Rig& rig, const SinkRound& round, NodeI
   return fed_sinks;
 }
 
+bool is_fed_by_leader(const Rig& rig, const SinkRound& round, NodeId sink) {
+  return rig.sink_count <= kMaxLeaderFedSinkCount ||
+         std::ranges::count(list_fed_sinks(rig, round, NodeId()), sink) == 1;
+}
+
 SinkFeed::SinkFeed(NodeContext& context, const Log& log)
     : context_(context),
       log_(log),

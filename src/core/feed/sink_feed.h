@@ -9,6 +9,7 @@ namespace cuelock {
 /// members of `round`, and those divide the other sinks. The mains come first.
 [[nodiscard]] std::vector<NodeId> list_fed_sinks(const Rig& rig, const SinkRound& round,
                                                  NodeId sender);
+[[nodiscard]] bool is_fed_by_leader(const Rig& rig, const SinkRound& round, NodeId sink);
 
 /// Pushes new entries to some sinks, once and without acknowledgements.
 class SinkFeed {

@@ -15,12 +15,18 @@ constexpr std::size_t kMaxBatchActionCount = 2500;
 /// therefore grows, from a sixth of this interval after a quiet period to all of it.
 constexpr Duration kSustainedBatchInterval = 4ms;
 constexpr int kBatchGapDivisor = 6;
+constexpr std::size_t kSinkCountPerGap = 6;
 /// A Reschedule reads every unreleased request in one step, so full batches must not accumulate.
 constexpr Duration kMaxFullBatchReleaseWait = 250ms;
 /// A few requests at once are usually the start of a burst that is arriving through several voters.
 constexpr std::size_t kMinArrayCount = 100;
 constexpr Duration kBurstGap = 300us;
 constexpr Duration kMaxBurstWait = 1ms;
+
+/// Every sink adds messages to a batch, and pushes to its players only about once per tick.
+std::int64_t get_gap_factor(const Rig& rig) {
+  return 1 + static_cast<std::int64_t>(rig.sink_count / kSinkCountPerGap);
+}
 
 bool contains_panic(const ForwardedRequests& requests) {
   std::string_view payloads = requests.payloads;
@@ -84,7 +90,11 @@ bool RequestBatcher::is_batch_due(LogIndex release_index, const ClockEstimator& 
 }
 
 bool RequestBatcher::is_gap_over() {
-  if (!context_.check_deadline(next_batch_time_)) return false;
+  const auto gap_factor = queued_count_ < kMinArrayCount ? get_gap_factor(context_.rig) : 1;
+  if (next_batch_time_ > last_batch_time_ &&
+      !context_.check_deadline(last_batch_time_ +
+                               ((next_batch_time_ - last_batch_time_) * gap_factor)))
+    return false;
   const bool is_array = queued_count_ >= kMinArrayCount && last_queued_time_ == first_queued_time_;
   return queued_count_ == 1 || queued_count_ >= kMaxBatchCount || is_array ||
          context_.check_deadline(
@@ -93,7 +103,8 @@ bool RequestBatcher::is_gap_over() {
 
 void RequestBatcher::take_batch(const std::function<std::size_t(const ForwardedRequests&)>& stamp) {
   last_batch_time_ = context_.now;
-  sustained_time_ = std::max(sustained_time_, context_.now) + kSustainedBatchInterval;
+  sustained_time_ = std::max(sustained_time_, context_.now) +
+                    (kSustainedBatchInterval * get_gap_factor(context_.rig));
   next_batch_time_ = context_.now + std::min(kSustainedBatchInterval,
                                              (sustained_time_ - context_.now) / kBatchGapDivisor);
   sustained_time_ =

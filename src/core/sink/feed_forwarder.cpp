@@ -37,6 +37,8 @@ void FeedForwarder::forward_entries(std::optional<std::size_t> slot) {
   };
   sink_feed_.set_position(validate(sink_feed_.get_position()));
   player_feed_.set_position(validate(player_feed_.get_position()));
+  log_.feed.get_fetcher().set_gap_tolerated(
+      !is_fed_by_leader(context_.rig, context_.sink_round, context_.id));
   const bool is_receiving = log_.feed.get_fetcher().is_behind();
   sink_feed_.publish_entries(release, is_receiving);
   batch_start_ = is_receiving ? std::min(batch_start_, context_.now) : kDistantFuture;
@@ -51,7 +53,9 @@ void FeedForwarder::forward_entries(std::optional<std::size_t> slot) {
     }
   });
   player_feed_.publish_entries(std::move(players), release, find_due_time());
-  if (player_feed_.get_position() != position) batch_start_ = kDistantFuture;
+  if (player_feed_.get_position() == position) return;
+  batch_start_ = kDistantFuture;
+  push_time_ = context_.now;
 }
 
 LocalTime FeedForwarder::find_due_time() const {

@@ -16,6 +16,7 @@ class FeedForwarder {
 
   /// Serves the players in `slot`, or all of the pair. Requires a running clock.
   void forward_entries(std::optional<std::size_t> slot);
+  [[nodiscard]] LocalTime get_push_time() const { return push_time_; }
 
  private:
   /// The last time at which the unpushed entries reach a player before their hold deadline.
@@ -27,6 +28,7 @@ class FeedForwarder {
   SurfaceSet surfaces_;
   SinkFeed sink_feed_;
   PlayerFeed player_feed_;
+  LocalTime push_time_ = kDistantPast;
   LocalTime batch_start_ = kDistantFuture;
 };
 

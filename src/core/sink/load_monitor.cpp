@@ -24,8 +24,8 @@ constexpr Duration kCutoffAdvanceStep = 500us;
 /// Messages may take this share of the host's time.
 constexpr std::int64_t kMaxUtilizationPercent = 70;
 /// Per surface and tick, with only the hold of the player on air.
-constexpr std::int64_t kNecessaryMessageCount = 6;
-constexpr std::int64_t kCongestionPercent = 80;
+constexpr std::int64_t kNecessaryMessageCount = 5;
+constexpr std::int64_t kCongestionPercent = 75;
 constexpr Duration kCongestionDuration = 50ms;
 
 Duration find_median(auto elements, auto projection) {

@@ -242,9 +242,12 @@ PairShare Presenter::get_pair_share() const {
 
 void Presenter::update_players(const ReleaseDecision& decision) {
   if (log_.is_paired) {
-    const auto share = get_pair_share();
+    auto share = get_pair_share();
+    if (is_fed_by_sinks(context_.rig)) {
+      forwarder_.forward_entries(share.slot);
+      share.push_time = forwarder_.get_push_time();
+    }
     release_publisher_.set_share(share);
-    if (is_fed_by_sinks(context_.rig)) forwarder_.forward_entries(share.slot);
   }
   release_publisher_.poll(log_.get_offered_position(), log_.store.get_release(), decision,
                           log_.confirmations.get_missing_surfaces());

@@ -19,6 +19,13 @@ constexpr Duration kMinAnnouncementLead = 6ms;
 /// player, which would otherwise sleep through most of the render window.
 constexpr Duration kMinDeferredLead = 5ms;
 
+/// Beside the pushes and the other sinks, each of which costs an arbiter as much as two surfaces.
+bool has_budget_for_standbys(const Rig& rig) {
+  return !is_fed_by_sinks(rig) ||
+         count_sink_surfaces(rig) + (2 * static_cast<std::int64_t>(rig.sink_count)) <=
+             kMinBudgetSurfaceCount;
+}
+
 Duration get_timeout(const PlayerTable::Process& process) {
   return process.round_trip.get_timeout(kMinTimeout);
 }
@@ -145,8 +152,12 @@ void ReleasePublisher::request_reports(const ReleaseDecision& decision,
 
 LocalTime ReleasePublisher::get_hold_request_time(const PlayerTable::Process& process) const {
   const auto& link = links_[process.player.value];
-  return std::max(blocked_time_ + get_timeout(process),
-                  link.awaits_report ? link.retry_time : kDistantPast);
+  // The partner asks the players that it feeds, and they answer both sinks.
+  const bool is_second = is_fed_by_sinks(context_.rig) && share_.slot &&
+                         share_.slot != context_.rig.get_slot(process.player);
+  return std::max(
+      std::max(blocked_time_, share_.push_time) + (get_timeout(process) * (is_second ? 2 : 1)),
+      link.awaits_report ? link.retry_time : kDistantPast);
 }
 
 LocalTime ReleasePublisher::get_confirmation_request_time(
@@ -204,7 +215,7 @@ void ReleasePublisher::send_update(const PlayerTable::Process& process, ReportRe
     update = make_projected_update(*projector, context_.rig.get_surface(process.player),
                                    std::max(update.target, projector->get_last()), release_);
   update.report_request = request;
-  update.defers_holds = !load_.is_budget_sustainable();
+  update.defers_holds = !load_.is_budget_sustainable() || !has_budget_for_standbys(context_.rig);
   update.sent_at = clock_.to_show_time(context_.now);
   load_.observe_update(process.player, *update.sent_at);
   context_.send_message(process.player, std::move(update), delivery);

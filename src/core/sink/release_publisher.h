@@ -16,6 +16,8 @@ struct PairShare {
   bool sends_early_updates = true;
   /// The earliest frame for which it awaits a release or a close.
   std::optional<ShowFrame> doubt_frame;
+  /// When it last pushed entries to its players, which their holds answer.
+  LocalTime push_time = kDistantPast;
 };
 
 /// Tells players the release, and asks for the holds and confirmations that the cue path awaits.

@@ -12,9 +12,8 @@ struct LoadTargets {
   double min_run_rate = 0;
   bool permits_refusals = false;
   bool permits_takeovers = false;
+  double max_sink_datagram_rate = 8;
 };
-
-constexpr double kMaxSinkDatagramRate = 8;
 
 /// The names of the missed targets, each followed by a space.
 std::string list_missed_targets(const LoadResult& result, const LoadTargets& targets) {
@@ -25,7 +24,7 @@ std::string list_missed_targets(const LoadResult& result, const LoadTargets& tar
   if (result.unconfirmed_count > 0) names += "unconfirmed ";
   if (result.blank_count > 0) names += "blank ";
   if (result.takeover_count > 0 && !targets.permits_takeovers) names += "takeovers ";
-  if (result.sink_datagram_rate > kMaxSinkDatagramRate) names += "sink_datagrams ";
+  if (result.sink_datagram_rate > targets.max_sink_datagram_rate) names += "sink_datagrams ";
   return names;
 }
 
@@ -96,6 +95,15 @@ TEST_F(SlowNetworkTest, DoublePacketCost) {
   start_load(1s, profile);
   load_->add_stream(1400);
   expect_targets({.min_on_time_percent = 0, .permits_refusals = true, .permits_takeovers = true});
+}
+
+TEST_F(SlowNetworkTest, TwoNetworksDeferNoStream) {
+  auto profile = kSlowNetwork;
+  profile.packet_cost *= 2;
+  start_load(1s, profile);
+  load_->add_stream(200);
+  // With their copies, that is 35,000 packets per second.
+  expect_targets({.max_sink_datagram_rate = 6.07});
 }
 
 TEST_F(SlowNetworkTest, OnePercentLoss) {
