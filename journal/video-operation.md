@@ -36,12 +36,14 @@ DMX repeats a state; the log has events. Every voter hears the desk, and each ch
 | A request id from the packet's sequence number | It has 8 bits, so a later equal change is dropped 1 time in 256. A voter that lost that packet has another id. |
 | A `play` that does nothing if the clip plays | A slow voter's old value restarts the previous clip, and a restarted voter undoes a panic. |
 | The last DMX state in the log, with compare-and-set | Exact, but a new rule in the leader and new stored state. Not built. |
-| **A hash of the change, through the filter for broadcast copies** | No new rule. It needs the copies within 500 ms, so after a gap a voter submits nothing and the leader compares layers with channels. |
+| **A hash of the change, through the filter for broadcast copies** | No new rule. It needs equal copies within 500 ms, so after a lost packet a voter submits nothing and the leader compares layers with channels. |
 
 OLA 0.10.9 sent 8 universes at 44 Hz for 10 s to three voters, and the leader was killed after 5 s. Each of 208 changes of two clips ran once, as one cue, and the
 last level of all 16 layers arrived. With sACN alone the log had 1,181 cues, most of them levels, because each voter logs its own.
 
-A voter that loses the packets between two different changes still merges them, and can start a clip twice. The third option would close that.
+At first only a loss of 250 ms counted as a gap, and the leader then corrected every patched layer. Both were wrong. A voter that lost the one packet between two
+changes merged them into a new hash, and started a clip twice. And a gap after a panic started the desk's clips again. Now any lost packet is a gap, and only
+layers whose channels changed across it are corrected. A change whose packet no voter received is 0.2 to 0.3 s late.
 
 ## Editing
 

@@ -1,5 +1,7 @@
 #include "dmx/dmx_inputs.h"
 
+#include <set>
+
 #include "adapter/read_watch.h"
 #include "dmx/dmx_translator.h"
 #include "dmx/source_selector.h"
@@ -23,7 +25,7 @@ constexpr std::uint32_t kSacnGroupBase = 0xefff'0000;
 
 /// Every voter submits each change of a clip, with a hash of that change in the request id, and the
 /// leader logs the first copy. After a gap in its input, a voter cannot tell whether the others
-/// have done so. It then submits no change; the leader compares the layers with the channels
+/// have done so. It then submits no change; the leader compares those layers with the channels
 /// instead.
 class UniverseReceiver {
  public:
@@ -42,12 +44,18 @@ class UniverseReceiver {
     DmxTranslator translator(context_.get_hub().get_names());
     for (std::size_t index = 0; index < fixtures.size(); ++index) {
       states_[index] = read_fixture(fixtures[index], packet.channels);
-      if (!has_gap) translator.add_clip_change(fixtures[index], previous[index], states_[index]);
+      if (!has_gap) {
+        translator.add_clip_change(fixtures[index], previous[index], states_[index]);
+      } else if (states_[index].clip_number != previous[index].clip_number ||
+                 states_[index].is_paused != previous[index].is_paused) {
+        if (arrival > gap_time_ + kReconciliationTimeout) uncertain_indexes_.clear();
+        uncertain_indexes_.insert(index);
+        gap_time_ = change_time_ = arrival;
+      }
     }
-    if (has_gap) gap_time_ = change_time_ = arrival;
     // A voter that has lost a packet has other levels, so they are not part of the request id.
     const auto prefix = format_id_prefix(translator);
-    const bool sends_all_levels = std::exchange(has_lost_levels_, false) || has_gap;
+    const bool sends_all_levels = std::exchange(needs_all_levels_, false);
     for (std::size_t index = 0; index < fixtures.size(); ++index) {
       if (sends_all_levels || states_[index].level != previous[index].level)
         translator.add_level(fixtures[index], states_[index].level);
@@ -73,10 +81,10 @@ class UniverseReceiver {
   void reconcile_layers(const PlaybackState& playback) {
     const NameIndex& names = context_.get_hub().get_names();
     DmxTranslator translator(names);
-    for (std::size_t index = 0; index < states_.size(); ++index) {
+    for (const std::size_t index : uncertain_indexes_) {
       const DmxFixture& fixture = universe_.fixtures[index];
       const auto surfaces = names.find_surfaces(fixture.surfaces);
-      if (fixture.layer == kMasterLayer || !surfaces || surfaces->empty()) continue;
+      if (!surfaces || surfaces->empty()) continue;
       const Layer& layer =
           playback.layers.at((surfaces->get_first().value * kLayerCount) + fixture.layer);
       FixtureState shown{.is_paused = layer.paused};
@@ -98,14 +106,14 @@ class UniverseReceiver {
 
   void submit_actions(const DmxTranslator& translator, const std::string& id_prefix,
                       LocalTime arrival) {
-    const auto result =
-        context_.submit_command(translator.make_command(), {id_prefix, kDmxConsole, {arrival}}, {},
-                                [this](const std::string& /*request_id*/, const Reply& reply) {
-                                  --pending_count_;
-                                  change_time_ = read_monotonic_clock();
-                                  has_lost_levels_ |= reply.status != ReplyStatus::kAcknowledged &&
-                                                      reply.reason != RefusalReason::kBroadcastCopy;
-                                });
+    const auto result = context_.submit_command(
+        translator.make_command(), {id_prefix, kDmxConsole, {arrival}}, {},
+        [this](const std::string& /*request_id*/, const Reply& reply) {
+          --pending_count_;
+          change_time_ = read_monotonic_clock();
+          needs_all_levels_ |= reply.status != ReplyStatus::kAcknowledged &&
+                               reply.reason != RefusalReason::kBroadcastCopy;
+        });
     // Levels alone get no reply, and they follow the other actions.
     const auto& actions = translator.get_actions();
     if (result && !actions.empty() && actions.front().type != ActionType::kLevel) ++pending_count_;
@@ -120,13 +128,15 @@ class UniverseReceiver {
   SourceSelector selector_;
   /// Parallel to DmxUniverse::fixtures.
   std::vector<FixtureState> states_;
+  /// The fixtures whose clip or pause has changed across the gaps up to `gap_time_`.
+  std::set<std::size_t> uncertain_indexes_;
   LocalTime gap_time_ = kDistantPast;
   /// Of the last gap or reply.
   LocalTime change_time_ = kDistantPast;
   /// The requests without a reply.
   std::int64_t pending_count_ = 0;
-  /// A request that may have had levels has failed.
-  bool has_lost_levels_ = false;
+  /// At the start, and after the failure of a request that may have had levels.
+  bool needs_all_levels_ = true;
 };
 
 void open_protocol(AdapterContext& context, DmxProtocol protocol) {

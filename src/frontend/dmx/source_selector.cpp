@@ -1,12 +1,11 @@
 #include "dmx/source_selector.h"
 
 #include <tuple>
+#include <utility>
 
 namespace cuelock {
 namespace {
 
-/// Half of the time within which the leader recognises the copies of a change.
-constexpr Duration kMaxLossDuration = 250ms;
 /// E1.31, 6.7.2: a packet that is further behind belongs to a restarted source.
 constexpr int kReorderWindow = 20;
 
@@ -25,9 +24,11 @@ SourceSelector::Verdict SourceSelector::classify_packet(const DmxPacket& packet,
     if (std::tie(packet.priority, last_.source_id) < std::tie(last_.priority, packet.source_id))
       return Verdict::kIgnored;
   } else if (is_live && packet.sequence && last_.sequence) {
-    const auto step = static_cast<std::int8_t>(*packet.sequence - *last_.sequence);
-    if (step <= 0 && step > -kReorderWindow) return Verdict::kIgnored;
-    has_gap = step != 1 && arrival - last_arrival_ > kMaxLossDuration;
+    // Art-Net skips 0.
+    const bool has_wrapped = last_.sequence == UINT8_MAX && packet.sequence == 1;
+    const int step = has_wrapped ? 1 : (*packet.sequence - *last_.sequence) & UINT8_MAX;
+    if (step == 0 || step > UINT8_MAX + 1 - kReorderWindow) return Verdict::kIgnored;
+    has_gap = std::exchange(last_step_, step) != step && step != 1;
   }
   last_ = packet;
   last_.channels = {};

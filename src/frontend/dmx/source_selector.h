@@ -11,9 +11,9 @@ class SourceSelector {
  public:
   enum class Verdict : std::uint8_t {
     kIgnored,
-    /// Any change in the packet is recent, so the other voters see it at about the same time.
+    /// It follows the previous packet, so the other voters see the same change.
     kContinuous,
-    /// A change in the packet may be old, and other voters may have acted on it long ago.
+    /// It may combine changes on which other voters have acted one by one.
     kAfterGap,
   };
 
@@ -27,6 +27,8 @@ class SourceSelector {
   /// The last accepted packet, without its channels.
   DmxPacket last_;
   LocalTime last_arrival_ = kDistantPast;
+  /// Between the last two sequence numbers. Some senders have one counter for all universes.
+  int last_step_ = 1;
 };
 
 }  // namespace cuelock

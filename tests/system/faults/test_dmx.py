@@ -15,6 +15,10 @@ from harness.waiting import wait_until
 BROADCAST_HOST = "10.1.255.255"
 
 
+def encode_channels(clips, level):
+    return b"\xff\xff" + b"".join(dmx.encode_layer(clip, level) for clip in clips)
+
+
 class DmxDesk(Desk):
     """Sends the master, and then layers 0 and 1 of all surfaces."""
 
@@ -24,20 +28,21 @@ class DmxDesk(Desk):
         self.protocol = protocol
         self.sequence = 0
 
-    def send_channels(self, channels):
+    def send_channels(self, channels, hosts=()):
+        """With `hosts`, only they receive the packet."""
         self.sequence = self.sequence % 255 + 1
         if self.protocol == "artnet":
             packet, port = dmx.encode_art_dmx(258, channels, self.sequence), dmx.ARTNET_PORT
         else:
             packet, port = dmx.encode_sacn(258, channels, self.sequence), dmx.SACN_PORT
-        self.sendto(packet, (self.destination_host, port))
+        for host in hosts or [self.destination_host]:
+            self.sendto(packet, (host, port))
 
     def send_clips(self, clips, voter, level=65535):
         """Repeats the packet until `voter` shows its effect."""
-        channels = b"\xff\xff" + b"".join(dmx.encode_layer(clip, level) for clip in clips)
 
         def has_effect():
-            self.send_channels(channels)
+            self.send_channels(encode_channels(clips, level))
             _, body = self.cluster.send_http_request(voter, "GET", "/v1/layers")
             layers = body["surfaces"][-1]["layers"] if "surfaces" in body else []
             shown = [(layer["asset"], round(layer["level"] * 65535)) for layer in layers]
@@ -47,7 +52,9 @@ class DmxDesk(Desk):
 
 
 @pytest.mark.parametrize("protocol", ["artnet", "sacn"])
-def test_each_change_fires_once_through_a_failed_and_a_restarted_voter(cluster_directory, protocol):
+def test_each_change_fires_once_through_packet_loss_and_a_restarted_voter(
+    cluster_directory, protocol
+):
     patch = f"protocol = '{protocol}', universe = 258, surfaces = 'all'"
     with closing(DeskCluster(cluster_directory)) as cluster, DmxDesk(cluster, protocol) as desk:
         cluster.start_desk_show(
@@ -55,20 +62,24 @@ def test_each_change_fires_once_through_a_failed_and_a_restarted_voter(cluster_d
             dmx = [{{{patch}, address = 1, master = true}},
                    {{{patch}, address = 3, layer_count = 2}}]"""
         )
-        leader, _, observer = cluster.list_voters_leader_first()
+        leader, follower, observer = cluster.list_voters_leader_first()
         desk.send_clips([1, 2], observer)
         desk.send_clips([1, 2], observer, level=1000)
         desk.send_clips([3, 1], observer, level=2000)
+        # The observer loses the packet between two changes.
+        hosts = [cluster.nodes[voter]["host"] for voter in (leader, follower)]
+        desk.send_channels(encode_channels([2, 1], 2000), hosts)
+        desk.send_clips([2, 2], observer, level=2000)
         cluster.end_nodes([leader], signal.SIGKILL)
-        desk.send_clips([2, 3], observer, level=3000)
+        desk.send_clips([1, 3], observer, level=3000)
         cluster.start_nodes([leader])
         cluster.wait_for_redundancy()
         # The restarted voter's first packet differs from all that it knows.
-        desk.send_clips([2, 3], leader, level=4000)
-        desk.send_clips([2, 1], leader, level=5000)
+        desk.send_clips([1, 3], leader, level=4000)
+        desk.send_clips([1, 1], leader, level=5000)
         cues = cluster.finish_show()
     plays = [[a["asset"][-1] for a in cue["actions"] if a["type"] == "play"] for cue in cues]
-    assert ["".join(assets) for assets in plays if assets] == ["12", "31", "23", "1"]
+    assert ["".join(assets) for assets in plays if assets] == ["12", "31", "2", "2", "13", "1"]
     actions = cues[plays.index(["3", "1"])]["actions"]
     assert [action["type"] for action in actions] == ["play", "play", "level", "level"]
 

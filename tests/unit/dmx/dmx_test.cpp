@@ -45,7 +45,7 @@ TEST(DmxCodecTest, DecodesOnlyLiveSacnLevels) {
   EXPECT_TRUE(decode_sacn(replace_byte(kOptionsOffset, '\x40')).value().is_terminated);
 }
 
-TEST(SourceSelectorTest, OnlyALongLossIsAGap) {
+TEST(SourceSelectorTest, LostPacketOrTimeoutIsAGap) {
   SourceSelector selector(2500ms);
   const auto classify_sequence = [&](std::uint8_t sequence, Duration time) {
     return selector.classify_packet({.sequence = sequence}, LocalTime(time));
@@ -53,10 +53,13 @@ TEST(SourceSelectorTest, OnlyALongLossIsAGap) {
   EXPECT_EQ(classify_sequence(254, 0ms), kAfterGap);
   EXPECT_EQ(classify_sequence(255, 1000ms), kContinuous);
   EXPECT_EQ(classify_sequence(255, 1001ms), kIgnored);
-  EXPECT_EQ(classify_sequence(3, 1100ms), kContinuous);
-  EXPECT_EQ(classify_sequence(2, 1101ms), kIgnored);
-  EXPECT_EQ(classify_sequence(30, 1700ms), kAfterGap);
-  EXPECT_EQ(classify_sequence(31, 5000ms), kAfterGap);
+  EXPECT_EQ(classify_sequence(1, 1020ms), kContinuous);
+  EXPECT_EQ(classify_sequence(3, 1060ms), kAfterGap);
+  EXPECT_EQ(classify_sequence(2, 1061ms), kIgnored);
+  EXPECT_EQ(classify_sequence(11, 1080ms), kAfterGap);
+  // One counter for eight universes.
+  EXPECT_EQ(classify_sequence(19, 1100ms), kContinuous);
+  EXPECT_EQ(classify_sequence(20, 5000ms), kAfterGap);
 }
 
 TEST(SourceSelectorTest, FollowsThePriorityAndThenTheLowerId) {
