@@ -76,10 +76,16 @@ void ShowEventCollector::add_tick(const ClosedTick& tick, const Rig& rig) {
       is_truncated_ = true;
     }
   }
+  ++tick_count_;
   SurfaceSet received;
   SurfaceSet presented;
   for (const ClassifiedRecord& record : tick.records) {
     if (!rig.has_node(record.player) || rig.get_role(record.player) != Role::kPlayer) continue;
+    const PlayerPresence current{tick.tick, tick_count_};
+    auto& presence = presences_.try_emplace(record.player, current).first->second;
+    if (auto event = describe_absence(record.player, presence, true, rig))
+      add_logged_event(*std::move(event));
+    presence = current;
     received.insert(rig.get_surface(record.player));
     if (record.verdict == Verdict::kPresented) presented.insert(rig.get_surface(record.player));
   }
@@ -92,6 +98,18 @@ void ShowEventCollector::add_tick(const ClosedTick& tick, const Rig& rig) {
          unusable_tick_counts_.contains(key)))
       ++unusable_tick_counts_[key];
   });
+}
+
+std::optional<ShowEvent> ShowEventCollector::describe_absence(NodeId player,
+                                                              const PlayerPresence& presence,
+                                                              bool has_returned,
+                                                              const Rig& rig) const {
+  const auto absent_count = tick_count_ - presence.tick_count - (has_returned ? 1 : 0);
+  if (absent_count * rig.frame_rate.get_period() < 1s) return std::nullopt;
+  return ShowEvent{presence.last_tick + 1,
+                   fmt::format("player {} down or unreachable {}", rig.get_node_name(player),
+                               has_returned ? "for " + format_tick_duration(absent_count, rig)
+                                            : "until the end")};
 }
 
 void ShowEventCollector::add_request(const verify::LoggedRequest& logged, const Rig& rig) {
@@ -138,6 +156,10 @@ std::vector<ShowEvent> ShowEventCollector::list_events(const VerificationReport&
                                                        const Rig& rig) const {
   auto events = logged_events_;
   add_blank_events(verification.ticks, rig, events);
+  for (const auto& [player, presence] : presences_) {
+    if (auto event = describe_absence(player, presence, false, rig))
+      events.push_back(*std::move(event));
+  }
   for (const auto& [first_tick, tick_count] : mutes_)
     events.push_back({first_tick, "outputs muted for " + format_tick_duration(tick_count, rig)});
   for (const RecordingGap& gap : verification.ticks.gaps)

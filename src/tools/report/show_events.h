@@ -40,6 +40,16 @@ class ShowEventCollector {
     std::int64_t tick_count = 0;
   };
 
+  struct PlayerPresence {
+    ShowFrame last_tick;
+    /// The value of `tick_count_` then, so that the outage of a sink counts for no player.
+    std::int64_t tick_count = 0;
+  };
+
+  /// Set if `player` has sent nothing for at least a second.
+  [[nodiscard]] std::optional<ShowEvent> describe_absence(NodeId player,
+                                                          const PlayerPresence& presence,
+                                                          bool has_returned, const Rig& rig) const;
   void add_logged_event(ShowEvent event);
   void add_blank_events(const TickFigures& ticks, const Rig& rig,
                         std::vector<ShowEvent>& events) const;
@@ -48,6 +58,8 @@ class ShowEventCollector {
   std::vector<ShowEvent> logged_events_;
   std::vector<MuteInterval> mutes_;
   bool is_truncated_ = false;
+  std::int64_t tick_count_ = 0;
+  std::map<NodeId, PlayerPresence> presences_;
   /// The first tick of each surface's current blank interval.
   std::map<SurfaceId, ShowFrame> blank_starts_;
   /// By surface and first tick, the blank ticks on which a record of that surface arrived.
