@@ -51,7 +51,7 @@ void ReleaseArbiter::update_membership(bool has_registers) {
   // Before the rig's first release, a player that has missed its feed renders nothing.
   const auto release = log_.store.get_release();
   log_.may_present = has_asserted_epoch() && has_registers && log_.has_current_release() &&
-                     release >= round.kept && release != LogPosition();
+                     release >= round.kept && release != LogPosition() && !member_->is_superseded();
   if (!log_.may_present) presenter_.stop_presentation();
 }
 

@@ -107,8 +107,9 @@ void RoundMember::drop_holds_after(LogPosition proposal) {
 }
 
 bool RoundMember::is_open() const {
-  return is_member() && !state_.is_closed && !state_.is_sealed && log_.has_current_release() &&
-         log_.entries.contains(round_.position) && log_.entries.can_attach(state_.held) &&
+  return is_member() && !is_superseded() && !state_.is_closed && !state_.is_sealed &&
+         log_.has_current_release() && log_.entries.contains(round_.position) &&
+         log_.entries.can_attach(state_.held) &&
          log_.timeline.find_last_reschedule() <= round_.position.index;
 }
 

@@ -35,6 +35,8 @@ class RoundMember {
   [[nodiscard]] const MemberMarker& get_marker() const { return marker_; }
   [[nodiscard]] bool is_member() const { return marker_.find_member(context_.id) != nullptr; }
   [[nodiscard]] bool is_arbiter() const { return is_member() && round_.arbiter == context_.id; }
+  /// Only a later round without this member can have released more than it has held.
+  [[nodiscard]] bool is_superseded() const { return state_.release > state_.held; }
   /// True while a release of this round may still need this sink's permission.
   [[nodiscard]] bool awaits_surfaces() const {
     return is_open() && own_.permitted_index < state_.held.index;

@@ -187,6 +187,21 @@ TEST_F(OptionalPairTest, ShortSilenceLeavesThePictureOfASurfaceOutOfService) {
   EXPECT_EQ(blank_count_, 0);
 }
 
+TEST_F(OptionalPairTest, ReleaseOfALaterRoundStopsAnExcludedPair) {
+  auto isolated_nodes = list_players(kSurface1);
+  isolated_nodes.insert(isolated_nodes.end(), optional_sinks_.begin(), optional_sinks_.end());
+  isolate_nodes(isolated_nodes, 600ms);
+  ASSERT_THAT(send_request(make_cue(SurfaceSet{kSurface0})), is_acknowledged());
+  advance_time(200ms);
+  // The other sinks keep the release on their disks, and adopt the old round from the pair.
+  kill_nodes(voters_);
+  const auto other_sinks = exclude_nodes(sinks_, optional_sinks_);
+  cut_power(other_sinks);
+  start_nodes(other_sinks);
+  advance_time(700ms);
+  for (const auto sink : optional_sinks_) EXPECT_FALSE(get_status(sink).presenting);
+}
+
 TEST_F(OptionalPairTest, CuesResumeWithoutAnOperatorAfterItsLoss) {
   cut_power(optional_sinks_);
   const auto reply = send_request(make_cue(SurfaceSet{kSurface0}));
