@@ -95,9 +95,12 @@ TEST_F(RoundPlannerTest, LostRolesKeepTheLeastHoldOfAllOtherMembers) {
 
 TEST_F(RoundPlannerTest, SilentPairStaysUntilItsSurfacesAreOutOfService) {
   evidence.verdict.silent_sinks = 0b1100;
+  context.now += 100ms;
   EXPECT_EQ(plan_next_round().members.size(), 4);
   out_of_service = {SurfaceId(1)};
   EXPECT_EQ(plan_next_round().members.size(), 2);
+  add_report(2, [](MemberReport&) {});
+  EXPECT_EQ(plan_next_round().members.size(), 4);
 }
 
 TEST_F(RoundPlannerTest, SinkJoinsOnlyAfterItsPartnerHasAssertedTheEpoch) {
