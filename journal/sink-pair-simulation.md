@@ -12,7 +12,7 @@ failure detection. The [simulator](../docs/internals/simulator.md#sink-pairs) ha
 | When is a tick judged? | One frame and 3 ms after its start, through the verifier's `DisplayMerger`. An excluded sink's output does not advance the display, because its clock may be in an old era. | Merging after the run: the timing checks need the faults of that moment. |
 | When may a display be blank? | Never while every fault since the last quiet second lies in one rack or in the voters. A link counts for either end. Otherwise, never while a healthy member is not in doubt, and a doubt has a deadline. | "No recent fault", as for one sink: the loss of a sink would excuse its partner. |
 | Where do the invariants read the state? | From the markers, after each poll. | From messages: a sole member proposes and latches without one. |
-| Do the default seeds draw pairs? | No; `--sinks` does. | About 1 seed in 1,000 failed, and every change of the core redraws the histories, so 300 seeds in CI would fail often. |
+| Do the default seeds draw pairs? | 5 of 7 do. CI runs 210 seeds, which cost as much as 300 with one sink. | At first none did: about 1 seed in 1,000 failed, and every change of the core redraws the histories. |
 
 With one sink, 300 seeds gave the same counts of faults, events, ticks and messages before and after the change of the environment. Their faults draw only the
 message types that one sink uses, so the new types shift no seed.
@@ -27,8 +27,16 @@ message types that one sink uses, so the new types shift no seed.
 | 770 | A sink crashed. | It restored a player's snapshot beyond its hold, and searched below the log's base. | Fixed |
 | 438 | One blank tick after the loss of a sink and a player. | Each sink announces to one slot, and the repair knew only the release at the tick's start. | Fixed |
 | 347 | `redundant` was false without a fault. | A delayed status of an ended sink replaced its successor's. | Fixed |
-| 137 | `ready` is false for about 1 ms, up to 5 s after a fault. | The leader hands over to the third rack. | Accepted; the checker allows 20 ms. |
+| 137 | `ready` is false for about 1 ms, up to 5 s after a fault. | The leader hands over to the third rack. | Accepted. The checker first allowed 20 ms after every handover; now one handover per fault, within 6 s, and it checks 12 ms later. |
 | 52, with 4 sinks | The verifier reports `wrong_history_hash`. | A pair of optional surfaces loses its last member, which is cut off and keeps presenting. The design permits that; the verifier did not know it. | The verifier now counts such outputs as blank; the seeds were not run again. |
+| 94, 20078, 20313 | **[A fader move from an outage replaced a later one](bugs/outage-reorders-fader-moves.md)** | | Fixed |
+| 10526, 11301, and by its symptom 102320 | Blank ticks before the first release. | A player that missed its first update renders nothing, and a member presented at release 0. | Fixed |
+| 1451, 20746 | A lossy sole voter blanked a surface that was optional or out of service. | A suspicion of 5 ms took the pair's last member. | Fixed: it stays for 100 ms. |
+| 21858 | A proposal without a hold. | The arbiter withdrew to the witness's release, which an earlier round had made and was higher. The entry was released, so no picture was wrong. | Fixed |
+| 22614 | An excluded pair presented mismatches. | A restarted sink adopted the pair's old round and passed on a later release in it. | Fixed: a release above its hold stops a member. |
+| 11727 | A healthy sink was excluded 1.6 s after a fault. | Two delayed `SinkObservation` messages counted as current. | They need a send time. |
+| Directed | After a lost pair had left service, the next cue was 0.7 s late. | The backoff of the missed cutoffs outlived their cause. | Fixed: an exclusion resets it. |
+| Directed | A cue took 188 ms while the leader's rack lost 20%. | Seven copies of a forwarded request were lost, each after a longer backoff, and the leader held all later ones. | Fixed: the oldest has no backoff. |
 | Directed | [Late cues while a link of the leader is down or flaps](bugs/late-cues-without-a-leader-link.md) | | Open |
 | Directed | Blank surfaces when the witness fails during a burst, with 48 surfaces on the slow network | See below. | Open; only with `CUELOCK_PAIR_ARENA` |
 
@@ -47,11 +55,16 @@ One pair, as the faults above were fixed:
 | 1 to 1,500 | 7 | |
 | 2,000 to 3,499 | 1 | The checker |
 | 10,000 to 12,499 | 1 | The cancel |
-| 100,000 to 102,999 | 3 | Two of the checker, now fixed. Seed 102320 is open: faults prevented the rig's first release, a member presents at release 0, and a connected player sends no record. I did not trace why. |
+| 100,000 to 102,999 | 3 | Two of the checker, now fixed. Seed 102320 is in the table above. |
 
 The target of 100,000 seeds was not approached: a seed of a pair costs 0.4 to 0.7 s of one core.
 
-With 4 sinks, one batch of 300 seeds had 4 failures: the two above, one of the checker, and one false `redundant`, which I did not trace. No seed ran with 6 sinks.
+With 4 sinks, one batch of 300 seeds had 4 failures: the two above, one of the checker, and one false `redundant`, which I did not trace.
+
+Later sweeps drew 2, 4 and 6 sinks. They found the eight seeds from 1451 to 22614 above, in about 8,000.
+
+A faster simulator gave little. Its profile is flat: no function has over 5%, and allocation has 13%. Link-time and profile-guided optimisation with mimalloc took 20 seeds of one pair
+from 15.2 to 12.1 s, which does not repay a build of several minutes per fix.
 
 ## Failures at every phase
 
@@ -81,13 +94,18 @@ The witness's blanks are a lost race. In one phase, from the fault:
 
 | Mutant `pair_*` | Caught by |
 | --- | --- |
-| `witness_states_no_release`, `members_are_names` | `CancelThatIsKeptAcrossErasIsUnconfirmed`, which was not written for them |
+| `witness_states_no_release` | `WitnessStaysInDoubtAboutAProposalThatItHasMissed` |
+| `members_are_names` | `WitnessThatHasLostItsMarkerLatchesNothing` |
+| `round_seals_both` | `NewLeaderLeavesTheWitnessUnsealed`. The next row's test no longer caught it: an arbiter that closes by itself needs no seal. |
 | `display_without_memory`, `display_prefers_greater_sequence` | `ExcludedSinkIsNotShownWhenTheSurvivorMissesTicks` |
-| `round_seals_both`, `witness_refuses_late_proposal` | `WitnessLatchesAProposalThatArrivesWithTheSeal`; the second survived 400 seeds |
+| `witness_refuses_late_proposal` | `WitnessLatchesAProposalThatArrivesWithTheSeal`; it survived 400 seeds |
 | `no_peer_adoption` | `ArbiterAdoptsTheRoundOfAMemberInDoubt`; it survived 200 seeds |
 | `propose_without_hold` | Every scenario of a pair |
 | `stale_tick_release` | Its regression test |
 | `admit_early`, `presents_in_doubt`, `sealed_witness_latches` | Seeds 85, 140 and 266 |
+
+A hunk that only adds lines applies at its line number, wherever the code has moved. `witness_states_no_release`, `no_fence` and `release_without_marker` had drifted into other functions, and
+`scripts/mutate --check` accepted them. It now refuses such hunks.
 
 A mutant whose restarted arbiter forgets its close survived 400 seeds, and has no scenario. I wrote mutants for counter-examples 2, 5 and 7 of the models, but have no result for them.
 None of these four is in `sim/mutations`.

@@ -16,6 +16,4 @@ Each was seen rarely or only read, and has no test. Confirmed bugs are in the RE
 | A second voter's failure ends the 5 s in which the first one's retries count as copies. | Read. |
 | A quotation across rows merges cues in a tab-separated sheet whose rows omit their last cells. | Read. |
 | After two power losses and a wall clock step of 1.65 s, a timecode cue runs 3,045 ms early and is not repeated. The manual's limit is 3 s. | Seen once, in `ClockSkipOverTheFrameOfAReleasedStartDoesNotAddToTheLeadOfACue` with that step. Not diagnosed. |
-| With a sink pair, a fader move that was sent to a paused voter appears after later ones. | Seed 94 with `--sinks 2`, near commit fb30538; 1 of 400 seeds. Not diagnosed. |
-| With a sink pair, a tick is blank before the first release. | Seed 102320 with `--sinks 2` at 03134bc. Not diagnosed. About 1 seed in 1,000 fails with a pair, so the default seeds draw none. |
 | A sink that follows the arbiter's clock reports an error of 0 to preflight. | Read. |

@@ -41,6 +41,27 @@ TEST_F(PairQuorumLossTest, WitnessLatchesAProposalThatArrivesWithTheSeal) {
   expect_pictures_without_voters();
 }
 
+TEST_F(PairQuorumLossTest, NewLeaderLeavesTheWitnessUnsealed) {
+  const auto is_proposal = [](const Message& message) {
+    const auto* update = std::get_if<MemberUpdate>(&message);
+    return update != nullptr && update->state.proposal > update->state.release;
+  };
+  drop_messages(nodes_, {get_witness()}, is_proposal, 150ms);
+  auto& triggers = simulation_->get_triggers();
+  triggers.run_after_message(is_proposal, [this](NodeId) { kill_nodes({get_leader()}); });
+  triggers.run_after_message(
+      [](const Message& message) {
+        const auto* request = std::get_if<ReleaseRequest>(&message);
+        return request != nullptr && request->sealed_round;
+      },
+      // The leader first sends its requests to the other sinks.
+      [this](NodeId) {
+        cluster_->get_scheduler().schedule_task(0s, [this] { kill_nodes(voters_); });
+      });
+  cluster_->submit_request(get_leader(), make_scheduled_cue(15));
+  expect_pictures_without_voters();
+}
+
 TEST_F(PairQuorumLossTest, ArbiterAdoptsTheRoundOfAMemberInDoubt) {
   const auto arbiter = get_arbiter();
   const auto round = cluster_->get_sink_round().position;
