@@ -14,10 +14,11 @@ constexpr Duration kMinPushLead = 2ms;
 }  // namespace
 
 FeedForwarder::FeedForwarder(NodeContext& context, SinkLog& log, const ReferenceClock& clock,
-                             const std::vector<SurfaceStatus>& surfaces)
+                             const LoadMonitor& load, const std::vector<SurfaceStatus>& surfaces)
     : context_(context),
       log_(log),
       clock_(clock),
+      load_(load),
       surfaces_(context.rig.get_pair_surfaces(context.rig.get_pair(context.id))),
       sink_feed_(context, log.entries),
       player_feed_(context, log.entries, surfaces, count_budget_surfaces(context.rig),
@@ -44,6 +45,11 @@ void FeedForwarder::forward_entries(std::optional<std::size_t> slot) {
   batch_start_ = is_receiving ? std::min(batch_start_, context_.now) : kDistantFuture;
   if (!player_feed_.has_new_entries() ||
       (is_receiving && !context_.check_deadline(batch_start_ + kMaxBatchWait)))
+    return;
+  // Where packets are slow, an earlier push and its holds would leave no reserve.
+  if (!load_.is_budget_sustainable() &&
+      !context_.check_deadline(
+          std::min(find_due_time(), push_time_ + context_.rig.frame_rate.get_period())))
     return;
   const auto position = player_feed_.get_position();
   std::vector<NodeId> players;

@@ -3,6 +3,7 @@
 #include "clock/reference_clock.h"
 #include "feed/player_feed.h"
 #include "feed/sink_feed.h"
+#include "sink/load_monitor.h"
 #include "sink/sink_log.h"
 
 namespace cuelock {
@@ -12,7 +13,7 @@ namespace cuelock {
 class FeedForwarder {
  public:
   FeedForwarder(NodeContext& context, SinkLog& log, const ReferenceClock& clock,
-                const std::vector<SurfaceStatus>& surfaces);
+                const LoadMonitor& load, const std::vector<SurfaceStatus>& surfaces);
 
   /// Serves the players in `slot`, or all of the pair. Requires a running clock.
   void forward_entries(std::optional<std::size_t> slot);
@@ -25,6 +26,7 @@ class FeedForwarder {
   NodeContext& context_;
   SinkLog& log_;
   const ReferenceClock& clock_;
+  const LoadMonitor& load_;
   SurfaceSet surfaces_;
   SinkFeed sink_feed_;
   PlayerFeed player_feed_;

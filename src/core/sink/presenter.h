@@ -78,7 +78,7 @@ class Presenter {
   UnheldEntries unheld_entries_{context_.rig, log_.feed};
   ReleasePublisher release_publisher_{context_,  clock_,          players_,
                                       switcher_, unheld_entries_, load_};
-  FeedForwarder forwarder_{context_, log_, clock_, switcher_.get_statuses()};
+  FeedForwarder forwarder_{context_, log_, clock_, load_, switcher_.get_statuses()};
   OutputStage outputs_{context_.rig};
 
   ShowFrame open_tick_;
