@@ -38,7 +38,7 @@ of a genuine datagram changes too. A system call takes 0.13 µs on the developme
 **Failures.** On the LAN, 60 cuts of 300 ms in three runs caused no defective tick, takeover or election. Two runs deferred no cue, and one deferred 34 of 2,800
 by a frame. Its cause is not established.
 
-**The slow network misses the aim.** A host there handles 50,000 packets a second, and 42,000 would be 84% of that. The load monitor measures the time per
+**The slow network missed the aim,** until [the standbys' holds were dropped](tour-rig.md#two-networks). A host there handles 50,000 packets a second, and 42,000 would be 84% of that. The load monitor measures the time per
 *message*, which is now 40 µs, finds its budget unsustainable and sends only what is necessary. That keeps the sink at 27,000 to 28,000 packets a second, but
 a stream then gets one more frame of lead: 5% on time and at most 70 ms, against 100% and 52 ms on one network. With bursts, 3 of 6 runs had 1 to 3 defective
 ticks, two of them without any fault. By the monitor's formula the limit is 38 surfaces per sink, or 16 µs per packet at 48.

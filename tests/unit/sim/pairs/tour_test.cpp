@@ -71,7 +71,7 @@ TEST_F(TourTest, StreamAndBursts) {
     EXPECT_LT(result.datagram_rates.at(voter), kMaxFollowerDatagramRate);
 }
 
-// It takes a minute, so it runs only with --gtest_also_run_disabled_tests.
+// A measurement, which takes a minute: run it with --gtest_also_run_disabled_tests.
 TEST_F(TourTest, DISABLED_SilentFailures) {
   start_tour();
   const auto find_member = [this] {
