@@ -41,10 +41,7 @@ void print_differences(const RigDiff& diff, bool json) {
 Result<ExitStatus> run_rig_export(const RigChangeArguments& arguments) {
   const auto config = load_current_config(arguments.cluster_directory);
   if (!config) return tl::unexpected(config.error());
-  const auto text = fetch_running_config(*config).and_then([](const ClusterConfig& running) {
-    return fetch_loaded_show(running).and_then(
-        [&](const ShowFile& file) { return format_rig_file(running, file.show.surface_groups); });
-  });
+  const auto text = export_rig_file(*config);
   if (!text) return report_failure(text.error().message);
   fmt::print("{}", *text);
   check_system_call(std::fflush(stdout), "cannot write to standard output");

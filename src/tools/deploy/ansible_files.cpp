@@ -32,6 +32,7 @@ boost::json::object make_inventory(const RigPlan& plan,
     former_hosts.erase(host.second_address);
   }
   const boost::json::object variables{{"cluster_id", plan.config.cluster_id},
+                                      {"rig_revision", plan.config.rig.revision},
                                       {"ansible_python_interpreter", "/usr/bin/python3"},
                                       {"ansible_pipelining", true}};
   return {{"all", {{"vars", variables}}},

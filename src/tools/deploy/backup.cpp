@@ -10,7 +10,7 @@
 #include "config/cluster_file.h"
 #include "config/endpoints.h"
 #include "config/media_versions.h"
-#include "deploy/rig_file.h"
+#include "deploy/export_rig.h"
 #include "maintenance/maintenance_client.h"
 #include "showfile/show_file.h"
 #include "staging/check_media.h"
@@ -80,11 +80,15 @@ Result<std::vector<CollectedNode>> create_backup(const ClusterConfig& config, No
       return make_error("neither this machine nor a reachable host has the active media version {}",
                         format_media_version(status->media_version));
     }
+    // This needs the names of that version.
+    const auto rig_text = export_rig_file(config);
+    if (!rig_text) return tl::unexpected(rig_text.error());
     copy_directory_tree(get_endpoint(config, local_player).media_directory,
                         backup.directory / kOperatorMediaDirectoryName);
     if (const auto versions = config.directory / kVersionsDirectoryName; fs::exists(versions))
       copy_directory_tree(versions, backup.directory / kVersionsDirectoryName);
     write_file(backup.directory / kShowFileName, *show_text);
+    write_file(backup.directory / "rig.toml", *rig_text);
     record_active_version(backup, status->media_version);
     for (const NodeId player : backup.rig.list_nodes(Role::kPlayer))
       backup.nodes[backup.rig.get_node_index(player)].media_directory = kOperatorMediaDirectoryName;

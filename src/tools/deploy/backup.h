@@ -1,7 +1,7 @@
 #pragma once
 
-// A backup is the result of `collect` with its own copy of the media, the loaded show in show.toml
-// and the active media version in active-media.toml. It has no secrets.
+// A backup is the result of `collect` with its own copy of the media, the rig in rig.toml, the
+// loaded show in show.toml and the active media version in active-media.toml. It has no secrets.
 
 #include "deploy/collect_logs.h"
 #include "media/chunk_reader.h"

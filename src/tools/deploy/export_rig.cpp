@@ -194,4 +194,11 @@ Result<std::string> format_rig_file(const ClusterConfig& config,
   });
 }
 
+Result<std::string> export_rig_file(const ClusterConfig& config) {
+  return fetch_running_config(config).and_then([](const ClusterConfig& running) {
+    return fetch_loaded_show(running).and_then(
+        [&](const ShowFile& file) { return format_rig_file(running, file.show.surface_groups); });
+  });
+}
+
 }  // namespace cuelock

@@ -25,4 +25,7 @@ using LayoutStates = std::map<NodeId, Result<LayoutState>>;
 [[nodiscard]] Result<std::string> format_rig_file(const ClusterConfig& config,
                                                   const std::vector<SurfaceGroup>& groups);
 
+/// That file for the running cluster and its loaded show.
+[[nodiscard]] Result<std::string> export_rig_file(const ClusterConfig& config);
+
 }  // namespace cuelock

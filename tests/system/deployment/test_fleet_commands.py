@@ -64,6 +64,9 @@ def test_backup_restores_the_same_and_a_new_cluster(cluster, tmp_path):
     run_cuelock("backup", "create", backup_directory, "--cluster", laptop_directory)
     shutil.rmtree(laptop_directory)
     run_cuelock("verify", backup_directory)
+    assert (backup_directory / "rig.toml").read_text() == cluster.run_command(
+        "rig", "export"
+    ).stdout
     assert not [*backup_directory.rglob("*.key"), *backup_directory.rglob("*.token")]
 
     push_clip(cluster.directory, "Logo", "second")

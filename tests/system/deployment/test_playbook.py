@@ -67,7 +67,12 @@ def test_playbook_installs_changes_upgrades_and_removes_a_rig(package_path, clus
         process_ids = read_process_ids(main)
 
         operator.run_script("mv hosts kept; cuelock rig generate rig.toml hosts")
-        assert "has the files of another cluster" in run_section("Install the hosts", 2)
+        # Only this host has the new cluster, in a later revision.
+        new_file = operator.home_directory / "hosts/reserve/cluster.toml"
+        reserve.run_script(f"sed '1a rig_revision = 1' {new_file} > /var/lib/cuelock/cluster.toml")
+        output = run_section("Install the hosts", 2)
+        assert "main has the files of another cluster" in output
+        assert "reserve has the files of a later rig" in output
         operator.run_script("rm -r hosts; mv kept hosts")
 
         rig_path.write_text(RIG_TEXT.replace("spares =", "# ").replace("reserve =", "# "))
