@@ -22,6 +22,7 @@ Before the change, every command was run by hand on one pair and on three, and i
 The wait after a reboot follows from the release rules: the others have lost their markers, and the absent sink may be cut off and presenting. The alarm
 said that the sinks would rejoin by themselves; it now names the sink and the command.
 
-**Found and fixed.** A sink's status had the outputs and the players of its own pair only, and a clock error of 0. Sinks now send both reports to each other, as they do
+**Found and fixed.** After the loss of a pair, each `surface disable` but the last was `unconfirmed`, after 9.6 s. The command now takes a sink's name,
+and sends a group's requests at once. A sink's status had the outputs and the players of its own pair only, and a clock error of 0. Sinks now send both reports to each other, as they do
 to the voters. Each sends only its own pair's players, or the pairs would keep a dead player's row fresh. The figures `sink_in` and `sink_out`, which
 `bench/compare_commits.py` reads, were missing with pairs.

@@ -98,11 +98,20 @@ std::vector<Alarm> list_pair_alarms(const ClusterStatus& status, NodeId node, co
     if (const auto names = join_sink_names(status, rig, is_affected); !names.empty())
       alarms.push_back({code, fmt::format("{} {}. {}", prefix, names, advice)});
   };
+  std::string down_advice =
+      "A pair's surfaces have a picture while either sink presents. Check the process and its "
+      "network link, or run `cuelock replace`.";
+  for (std::size_t index = 0; status.presenting && index < status.sinks.size(); index += 2) {
+    const SinkHealth& main = status.sinks[index];
+    if (main.reachable || status.sinks.at(index + 1).reachable ||
+        (rig.get_pair_surfaces(rig.get_pair(main.sink)) - status.out_of_service).empty())
+      continue;
+    down_advice += fmt::format(" To run cues without that pair, run `cuelock surface disable {}`.",
+                               rig.get_node_name(main.sink));
+  }
   add_alarm(
       "sink_down", [](const SinkHealth& health) { return !health.reachable; },
-      fmt::format("{} has no report from", rig.get_node_name(node)),
-      "A pair's surfaces have a picture while either sink presents. Check the process and its "
-      "network link, or run `cuelock replace`.");
+      fmt::format("{} has no report from", rig.get_node_name(node)), down_advice);
   // A leader keeps a silent member only if it cannot continue without that one.
   const auto silent_members = join_sink_names(
       status, rig, [](const SinkHealth& health) { return health.member && !health.reachable; });

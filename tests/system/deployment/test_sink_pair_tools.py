@@ -11,6 +11,7 @@ import pytest
 from harness import faults
 from harness.background import start_cuelock
 from harness.cluster import BINARY, Cluster, run_cuelock
+from harness.operator_commands import run_request
 from harness.replacement import get_refusal, replace_node, wait_for_maintenance_port
 from harness.waiting import wait_until
 
@@ -86,6 +87,19 @@ def test_recovery_lets_the_partner_of_a_lost_sole_member_present(cluster_directo
         assert not cluster.get_status("sink-1")["presenting"]
         cluster.run_command("recover", "--force")
         cluster.wait_for_status(lambda status: status["ready"], "readiness", "sink-1")
+
+
+def test_cues_resume_once_the_surfaces_of_a_lost_pair_are_disabled(cluster_directory):
+    with closing(Cluster(cluster_directory, 4, voter_count=3, sink_count=4)) as cluster:
+        cluster.start_nodes(cluster.nodes)
+        cluster.wait_for_redundancy()
+        cluster.end_nodes(["sink-2", "sink-3"], signal.SIGKILL)
+        for sink in ("sink-2", "sink-3"):
+            wait_for_sink_down(cluster, sink)
+        assert "`cuelock surface disable sink-2`" in cluster.run_command("status").stdout
+        cluster.run_command("surface", "disable", "sink-2")
+        reply = run_request(cluster, "cue", "play", "asset-0", "--surfaces", "all")
+        assert reply["skipped_surfaces"] == ["surface-2", "surface-3"]
 
 
 @pytest.mark.parametrize("has_markers", [False, True], ids=["rebooted", "restarted"])
