@@ -16,8 +16,10 @@ Result<ExitStatus> submit_service_changes(const SubmissionArguments& arguments) 
   NameIndex names(config->rig);
   const std::string name(arguments.fields.at("surface").as_string());
   if (names.find_surface(name)) return submit_fields(arguments);
-  if (const auto result = ClusterClient(*config).add_surface_groups(names); !result)
-    return report_failure(result.error().message);
+  if (const auto result = ClusterClient(*config).add_surface_groups(names); !result) {
+    return make_error("{:?} is not a surface, and the groups of the show cannot be read: {}", name,
+                      result.error().message);
+  }
   auto members = names.find_surfaces(name);
   if (const auto node = config->find_node(name); !members && node && config->rig.is_sink(*node))
     members = config->rig.get_pair_surfaces(config->rig.get_pair(*node));
