@@ -5,7 +5,8 @@
 128 surfaces with sink pairs, 16 consoles, 1,400 cues/s and bursts of 512, each cue to two voters, on the slow network. The aim is 99.9% on time and no defective tick.
 In the first simulation, the voter that is alone in its rack handled 900 to 980 datagrams per tick, of a possible 833. A third were pushes to the players of that rack. Bursts ended in exclusions and elections.
 
-**The simulator now meets the aim at 128 surfaces. Real processes do not:** at 48 and 64 surfaces their streams are on time, but about half of their bursts are a frame late.
+**The aim is missed.** In the simulator, runs of 10 s with 20 bursts had 100, 95.8, 99.7, 99.99 and 97.9% on time, with no blank. A burst in the last 2 ms of a tick can miss its cutoff by up to 1.5 ms.
+With real processes at 48 and 64 surfaces the stream is nearly on time, but about half of the bursts are a frame late.
 The simulator has no computing time and no TCP, and 32 cores cannot run 256 players at this load.
 
 ## Who feeds whom
@@ -23,7 +24,7 @@ Followers add a hop to the longest path, and gained nothing. Beyond 8 sinks the 
 
 ## Each change by itself
 
-Simulator with bundles and the reduced probes: 3 s with 15 bursts, nearly all in the last 6 ms of a tick, where a cue has the least time. One seed, so one late burst is 4%.
+Simulator with bundles and the reduced probes: 3 s with 15 bursts, nearly all in the last 6 ms of a tick, where a cue has the least time. One seed, so one late burst is 4%, and smaller differences are noise.
 
 | Rig | Without | On time, % | `Reschedule` entries |
 | --- | --- | --- | --- |
@@ -41,7 +42,7 @@ Simulator with bundles and the reduced probes: 3 s with 15 bursts, nearly all in
 
 The pacing of the leader's slices and the tree of sinks were not measured by themselves.
 
-**Wrong guesses.** I expected the leader's copies of a burst to be the limit. But bundles of 40 messages, and sending to the mains before the followers, each gained about 0.5 ms, and are not built.
+**Wrong guesses.** I expected the leader's copies of a burst to be the limit. But bundles of 40 messages, and sending to the mains before the followers, each gained about 0.5 ms, and are not built. The later runs of 10 s suggest that both are worth having.
 The loss was at the players: one that had reported at its hold deadline waited 3.5 ms before it reported the burst that arrived just afterwards.
 
 ## Surfaces per pair
@@ -70,24 +71,25 @@ A further sink costs the arbiter about as much as two surfaces.
 | Held | 9.9 | 10.3 | 3.5 | The holds in each sink's queue |
 | Permitted at the arbiter | 11.9 | 13.1 | 4.5 | Its own holds and those of every sink |
 
-The leader's and the arbiter's queues are busy for 47 and 56% of the time at 128 surfaces, and for 55 and 64% at 256.
+The leader's and the arbiter's queues are busy for 47 and 56% of the time at 128 surfaces, and for 55 and 64% at 256. There, a second burst at that phase missed the cutoff by 2.2 ms.
 
-**Real processes** on the emulated network: 128 surfaces, 20 bursts without the stream, no decoding, logs in memory, round trip 2.5 ms. In ms from the send time:
+**Real processes** on the emulated network: 20 bursts without the stream, no decoding, logs in memory, round trip 2.5 ms. p50 / p99 in ms from the send time:
 
-| Phase | p50 | p99 | Limit |
+| Phase | 64 surfaces | 128 surfaces | Limit |
 | --- | --- | --- | --- |
-| Stamped | 8.0 | 10.1 | 1.3 |
-| Committed | 13.5 | 16.1 | 4.1 |
-| Held by all sinks | 15.1 | 17.6 | 2.5 |
-| Held by half of the surfaces | 21.9 | 23.8 | 3.8 |
-| By 90% | 26.9 | 30.5 | 3.8 |
-| By the last | 33.6 | 39.5 | 3.8 |
-| Latched | 45.0 | 58.7 | 5.4 |
-| Acknowledged | 61.8 | 72.6 | 9.1 |
+| Stamped | 7.7 / 9.6 | 8.0 / 10.1 | 1.3 |
+| Committed | 12.1 / 15.0 | 13.5 / 16.1 | 4.1 |
+| Held by all sinks | 13.2 / 15.5 | 15.1 / 17.6 | 2.5 |
+| Held by half of the surfaces | 17.0 / 18.7 | 21.9 / 23.8 | 3.8 |
+| By 90% | 18.8 / 20.1 | 26.9 / 30.5 | 3.8 |
+| By the last | 19.8 / 22.1 | 33.6 / 39.5 | 3.8 |
+| Latched | 23.6 / 32.7 | 45.0 / 58.7 | 5.4 |
+| Acknowledged | 40.6 / 49.4 | 61.8 / 72.6 | 9.1 |
+| On time | 74% | 6% | |
 
-6% were on time. Until 90% held, a sink received, computed, sent and waited for 11, 23, 10 and 56% of the time, the leader for 7, 20, 13 and 60%, and players waited for 95%.
-The last hold spent 17.5 ms in its player and the median one 5.3 ms. I take that for 256 players loading media on 32 cores, but did not confirm it. With the stream those runs used about 24 cores,
-the emulator was 1.5 to 3 ms late at p99, and at most 3% of the cues were on time. They measure the host.
+At either size, until 90% held, a sink received, computed, sent and waited for about 12, 23, 10 and 55% of the time, the leader for 7, 20, 14 and 59%, and players waited for 95%.
+The last hold spent 4.3 ms in its player at 64 surfaces, and 17.5 ms at 128. I take that for 256 players loading media on 32 cores, but did not confirm it. With the stream, runs of 128 surfaces used over 20 cores,
+the emulator was 1.3 to 4 ms late at p99, at most 3% of the cues were on time, and hundreds of surface ticks were blank. They measure the host. The largest rig was only simulated.
 
 A rig that fits, `tour --surfaces 64`, in three alternating runs of 6 s:
 
@@ -100,8 +102,8 @@ The second run before had 3.6% steal time and 5 defective ticks. No other had an
 
 ## Failures and overload
 
-Simulator, with the reduced probes. A silent failure within 30 ms of a burst, two seeds each, at 128 surfaces: the worst cue took 50 to 82 ms for the arbiter, the witness, another sink, the leader, a follower, a player, and the
-racks of the arbiter and the witness, with no blank. **The leader's rack took 111 and 112 ms,** once with 2 blanks, because an election precedes the round.
+Simulator, with the reduced probes. A silent failure within 30 ms of a burst, two seeds each, at 128 surfaces: the worst cue took 50 to 83 ms for the arbiter, the witness, another sink, the leader, a follower, a player and
+each rack, with no blank. The leader and its rack are the slowest. That rack took 112 ms with an earlier version of the failure detection.
 
 | Surfaces, sinks | Bursts of 2,000, 2 s | Blanks | Worst, ms | Exclusions |
 | --- | --- | --- | --- | --- |
@@ -131,6 +133,6 @@ The rows with 4 sinks have the reduced probes. Without those and with two pushes
 - **Computing and TCP in a burst.** Real voters stamp 8 ms after the send time, against 3 in the simulator, and a sink computes for about 6 ms. Each node decodes a cue several times; no function has more than 7% of a profile.
   A cue for all surfaces also lists them by name, so a burst is about 400 KB of JSON, twice.
 - **The arbiter at 256 surfaces.** It gets about 140 messages of other sinks per tick, beside those of its own 32 surfaces. An arbiter without surfaces, or one hold per pair, would remove that.
-- **The leader at 512.** It gets 400 reports per tick. It takes its own queue for a lost link and relays its requests through the voters, which multiplies them.
+- **The leader at 512.** It gets 400 reports per tick. It takes its own queue for a lost link and relays its requests through the voters, which multiplies them. With one relay it is still saturated: 18% on time, and no blank in 1 s.
 - **The tour rig on two networks.** At 40 µs per message a host handles 416 per tick, and the arbiter needs about 450. The simulation collapses, with blanks. It needs hosts of about 10 µs per packet.
 - **Congestion is judged by a sink's surfaces alone,** so a saturated arbiter or leader adds no frame of lead, and sheds no load.
