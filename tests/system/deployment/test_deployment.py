@@ -129,7 +129,8 @@ def test_rig_is_installed_and_repaired_under_load(machines):
     probe = create_probe()
     run_command("".join(list_blocks("Describe the rig") + list_blocks("Install the hosts")))
     run_command("cuelock status --wait redundant")
-    wait_until(lambda: "verifying" not in run_command("cuelock media status"), "verified media")
+    # Just after the start, the status lists no player yet.
+    wait_until(lambda: run_command("cuelock media status").count("verified") == 4, "verified media")
     assert re.search(r"drill +passed", run_command(*list_blocks("Preflight")))
 
     collect_block, verify_block = list_blocks("Collect the logs")
