@@ -35,6 +35,7 @@ message types that one sink uses, so the new types shift no seed.
 | 21858 | A proposal without a hold. | The arbiter withdrew to the witness's release, which an earlier round had made and was higher. The entry was released, so no picture was wrong. | Fixed |
 | 22614 | An excluded pair presented mismatches. | A restarted sink adopted the pair's old round and passed on a later release in it. | Fixed: a release above its hold stops a member. |
 | 11727 | A healthy sink was excluded 1.6 s after a fault. | Two delayed `SinkObservation` messages counted as current. | They need a send time. |
+| 51313 | One blank tick after a doubt that ended 2.6 ms before it. | A sink announces to one slot, and its last repair for the other had passed. | Fixed: so late, it announces to both. |
 | Directed | After a lost pair had left service, the next cue was 0.7 s late. | The backoff of the missed cutoffs outlived their cause. | Fixed: an exclusion resets it. |
 | Directed | A cue took 188 ms while the leader's rack lost 20%. | Seven copies of a forwarded request were lost, each after a longer backoff, and the leader held all later ones. | Fixed: the oldest has no backoff. |
 | Directed | [Late cues while a link of the leader is down or flaps](bugs/late-cues-without-a-leader-link.md) | | Open |
@@ -61,7 +62,7 @@ The target of 100,000 seeds was not approached: a seed of a pair costs 0.4 to 0.
 
 With 4 sinks, one batch of 300 seeds had 4 failures: the two above, one of the checker, and one false `redundant`, which I did not trace.
 
-Later sweeps drew 2, 4 and 6 sinks. They found the eight seeds from 1451 to 22614 above, in about 8,000.
+Later sweeps drew 2, 4 and 6 sinks. They found the eight seeds from 1451 to 22614 above, in about 8,000. After their fixes, seed 51313 was the one failure in about 6,000.
 
 A faster simulator gave little. Its profile is flat: no function has over 5%, and allocation has 13%. Link-time and profile-guided optimisation with mimalloc took 20 seeds of one pair
 from 15.2 to 12.1 s, which does not repay a build of several minutes per fix.

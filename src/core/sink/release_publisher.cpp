@@ -86,6 +86,8 @@ void ReleasePublisher::announce_release(std::optional<ShowFrame> blocked_frame) 
   announced_frame_ = std::max(announced_frame_, frame);
   is_announcement_needed_ = false;
   const auto previous_render_start = clock_.to_local_time(rig.get_render_start(frame - 1));
+  // Until its last repair, this sink can still make up for a partner that announces nothing.
+  const bool is_repairable = context_.now < render_start + (rig.get_render_window() * 7 / 8);
   // The players on air come first.
   for (const bool responders : {true, false}) {
     for (const auto player : rig.list_nodes(Role::kPlayer)) {
@@ -95,7 +97,7 @@ void ReleasePublisher::announce_release(std::optional<ShowFrame> blocked_frame) 
           process->release >= release_)
         continue;
       is_announcement_needed_ = true;
-      if (share_.slot && share_.slot != rig.get_slot(player) && status.on_air &&
+      if (share_.slot && share_.slot != rig.get_slot(player) && status.on_air && is_repairable &&
           process->release >= previous_announced_release_)
         continue;
       auto& link = links_[player.value];

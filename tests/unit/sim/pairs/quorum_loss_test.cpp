@@ -122,5 +122,34 @@ TEST_F(PairQuorumLossTest, WitnessThatHasLostItsMarkerLatchesNothing) {
   EXPECT_EQ(get_status(witness).release_index, release_index);
 }
 
+using PairLateReleaseTest = Scenario;
+
+TEST_F(PairLateReleaseTest, ReleaseAfterTheLastRepairReachesBothPlayers) {
+  auto rig = make_rig(3, 2, 2);
+  rig.frame_rate = {24, 1};
+  start_cluster(rig);
+  kill_nodes({rig.get_player(kSurface0, rig.get_sink_index(get_witness()))});
+  cut_links({get_arbiter()}, players_);
+  advance_time(300ms);
+  // The witness would ask the player of an addressed surface for its confirmation.
+  auto cue = make_cue(SurfaceSet{kSurface1});
+  cue.at_frame = cluster_->get_show_frame(cluster_->get_time()) + 5;
+  const auto is_proposal = [](const Message& message) {
+    const auto* update = std::get_if<MemberUpdate>(&message);
+    return update != nullptr && update->state.proposal > update->state.release;
+  };
+  const auto delay =
+      rig.frame_rate.get_frame_start(*cue.at_frame) - cluster_->get_show_time(cluster_->get_time());
+  cluster_->get_network().add_fault(nodes_, {get_witness()},
+                                    {.clogged = true, .filter = is_proposal}, delay - 4ms);
+  simulation_->get_triggers().run_after_message(is_proposal,
+                                                [this](NodeId) { kill_nodes(voters_); });
+  blank_count_ = 0;
+  cluster_->submit_request(get_leader(), cue);
+  advance_time(delay + 200ms);
+  EXPECT_EQ(presented_record_.cue_sequence, 1);
+  EXPECT_EQ(blank_count_, 0);
+}
+
 }  // namespace
 }  // namespace cuelock::sim
