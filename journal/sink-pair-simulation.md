@@ -62,7 +62,7 @@ The target of 100,000 seeds was not approached: a seed of a pair costs 0.4 to 0.
 
 With 4 sinks, one batch of 300 seeds had 4 failures: the two above, one of the checker, and one false `redundant`, which I did not trace.
 
-Later sweeps drew 2, 4 and 6 sinks. They found the eight seeds from 1451 to 22614 above, in about 8,000. After their fixes, seed 51313 was the one failure in about 6,000.
+Later sweeps drew 2, 4 and 6 sinks. They found the nine seeds from 1451 to 22614 above, in about 8,000. After their fixes, seed 51313 was the one failure in about 6,000.
 
 A faster simulator gave little. Its profile is flat: no function has over 5%, and allocation has 13%. Link-time and profile-guided optimisation with mimalloc took 20 seeds of one pair
 from 15.2 to 12.1 s, which does not repay a build of several minutes per fix.
