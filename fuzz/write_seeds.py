@@ -77,6 +77,8 @@ SEEDS = {
     "osc_stream": [add_length_prefix(encode_osc("/go")), b"\xc0/\xdb\xdc\xdb\xdd\xc0"],
     "request_json": [json.dumps({"request_id": "b", **fields}).encode() for fields in REQUESTS],
     "show_file": [SHOW_FILE],
+    # Zeros decode as empty fields, so these reach each field of a voter's state.
+    "stored_snapshot": [bytes(5), bytes(200), b"\1" * 2000],
     "timecode_text": [b"00:09:59;29", b"29.97 NDF"],
     "push_record": [
         struct.pack("<16s4QI48x", b"cuelock-push-1\n", 1, 2, 3, 4, 1)

@@ -53,6 +53,8 @@ The first fix stored up to the snapshot's position. A review found two faults in
 snapshot is already at the end. And an `Outcome` can end between a cue and the `Reschedule` that moved it, so
 such a prefix is no valid release. The sink now scans for an `Outcome` that covers the latest `Reschedule`.
 
+The file has since gained a name, and the index a form on disk: see [stored snapshots](stored-snapshots.md).
+
 ## Left as it is
 
 A voter reads spilled pages synchronously. If the kernel has evicted them and the disk is slow, a leader that

@@ -1,4 +1,5 @@
 #include "sim/environment/host.h"
+#include "sim/checkers/stored_snapshot_check.h"
 
 #include <array>
 #include <span>
@@ -66,6 +67,8 @@ void Host::create_node() {
   switch (rig_.get_role(id_)) {
     case Role::kVoter: {
       auto voter = std::make_unique<Voter>(context, disk_);
+      if (std::ranges::count(context.events, "stored_snapshot_loaded") > 0)
+        check_restored_voter(rig_, disk_.read_log(), voter->get_log(), voter->get_state_machine());
       process_->voter = voter.get();
       process_->node = std::move(voter);
       break;

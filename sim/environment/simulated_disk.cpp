@@ -25,6 +25,7 @@ SimulatedDisk::SimulatedDisk(Scheduler& scheduler, Random& random, std::string f
       max_sync_duration_(random.draw_duration(kMinSyncDuration, kMaxSyncDuration)),
       segment_bytes_(kDiskBlockBytes << random.draw_index(kSegmentSizeCount)),
       page_store_(segment_bytes_ / kPagesPerSegment),
+      snapshot_random_(max_sync_duration_.count()),
       synced_segments_(std::move(first_segment)) {
   load_synced_log();
 }
@@ -86,6 +87,8 @@ void SimulatedDisk::complete_write() {
     sync_writes();
     CUELOCK_INVARIANT(!synced_log_.damaged);
     write_state_ = WriteState::kSynced;
+    // A snapshot takes until the next write of the log, and needs no timer of its own.
+    page_store_.complete_snapshot_write();
   }
   completion_handler_();
 }
@@ -130,7 +133,10 @@ void SimulatedDisk::load_synced_log() {
 
 void SimulatedDisk::handle_process_exit() {
   slow_sync_end_ = std::min(slow_sync_end_, scheduler_.get_time());
-  page_store_ = MemoryPageStore(page_store_.page_bytes);
+  if (snapshot_random_.draw_chance(50)) page_store_.complete_snapshot_write();
+  page_store_.pending_snapshot = nullptr;
+  page_store_.prefetched.clear();
+  page_store_.blocking_read_count = 0;
   if (write_state_ == WriteState::kInProgress) {
     auto& write = unsynced_writes_.back();
     if (std::exchange(write.orphans_later_segments, false) && random_.draw_chance(50)) {
@@ -153,6 +159,18 @@ void SimulatedDisk::handle_process_exit() {
 void SimulatedDisk::handle_power_loss() {
   write_marker(std::nullopt);
   tear_unsynced_writes();
+  if (snapshot_random_.draw_chance(25)) damage_snapshot();
+}
+
+void SimulatedDisk::damage_snapshot() {
+  auto& file = page_store_.snapshot_file;
+  auto& pages = page_store_.pages;
+  if (file.empty()) return;
+  if (pages.empty() || snapshot_random_.draw_chance(50)) {
+    file.resize(snapshot_random_.draw_index(file.size()));
+  } else {
+    pages[snapshot_random_.draw_index(pages.size())] = {};
+  }
 }
 
 void SimulatedDisk::delay_syncs(Duration minimum, Duration maximum, Duration duration) {

@@ -43,7 +43,8 @@ class SimulatedDisk final : public Disk {
 
   /// The write in progress is dropped, or stays in the cache: readable, but not yet durable.
   void handle_process_exit();
-  /// Clears the marker. Each unsynced write is lost, kept or torn at sector boundaries.
+  /// Clears the marker. Each unsynced write is lost, kept or torn at sector boundaries. Some power
+  /// losses also tear the snapshot or drop one of its pages.
   void handle_power_loss();
 
   /// For `duration`, each sync takes from `minimum` to `maximum`.
@@ -55,7 +56,8 @@ class SimulatedDisk final : public Disk {
   /// Installs the marker of an earlier process, after another has run without it.
   void restore_outdated_marker(const Marker& marker, std::string member_marker = {});
   void clear_faults();
-  /// Destroys synced data: models an old, empty or corrupted disk. No process may be running.
+  /// Destroys synced data: models an old, empty or corrupted disk. The snapshot stays. No process
+  /// may be running.
   void replace_content(MemorySegments content);
   /// A copy of every segment, including unsynced writes.
   [[nodiscard]] MemorySegments read_log() const;
@@ -79,6 +81,7 @@ class SimulatedDisk final : public Disk {
   void sync_writes();
   void schedule_compactions(SegmentNumber end);
   void tear_unsynced_writes();
+  void damage_snapshot();
   void load_synced_log();
 
   Scheduler& scheduler_;
@@ -87,6 +90,8 @@ class SimulatedDisk final : public Disk {
   Duration max_sync_duration_;
   std::uint64_t segment_bytes_;
   MemoryPageStore page_store_;
+  /// Separate, so that the fate of a snapshot changes no other draw.
+  Random snapshot_random_;
 
   MemorySegments synced_segments_;
   StoredLog synced_log_;

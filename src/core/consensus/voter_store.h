@@ -18,11 +18,14 @@ class VoterStore : private WriteAheadLog {
   static void distrust_marker(Disk& disk);
 
   using WriteAheadLog::append_operation;
+  using WriteAheadLog::check_snapshot_due;
   using WriteAheadLog::get_durable;
   using WriteAheadLog::get_hard_state;
   using WriteAheadLog::get_log;
   using WriteAheadLog::get_sync_duration;
   using WriteAheadLog::merge_slice;
+  using WriteAheadLog::start_snapshot_write;
+  using WriteAheadLog::take_snapshot_state;
 
   [[nodiscard]] RecoveryState get_recovery_state() const { return recovery_state_; }
   /// Set while the disk matches a distrusted marker: the end of the log when it was last trusted.

@@ -4,6 +4,7 @@
 #include <set>
 #include <span>
 
+#include "base/state_fields.h"
 #include "model/operation.h"
 
 namespace cuelock {
@@ -46,6 +47,8 @@ class ActionCopyTable {
   std::set<ExpectedCopy> copies_;
   /// In log order, removed ones included.
   std::deque<ExpectedCopy> history_;
+
+  CUELOCK_STATE_FIELDS(copies_, history_)
 };
 
 }  // namespace cuelock

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/state_fields.h"
 #include "model/operation.h"
 
 namespace cuelock {
@@ -29,6 +30,8 @@ class ActionWriteTable {
 
   /// By surface, then layer, then property. It grows to the last one that was set.
   std::vector<Write> writes_;
+
+  CUELOCK_STATE_FIELDS(writes_)
 };
 
 }  // namespace cuelock

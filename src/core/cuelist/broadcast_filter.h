@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/state_fields.h"
 #include "model/operation.h"
 
 namespace cuelock {
@@ -41,6 +42,8 @@ class BroadcastFilter {
   std::int64_t window_frames_;
   /// By index.
   std::deque<Original> originals_;
+
+  CUELOCK_STATE_FIELDS(window_frames_, originals_)
 };
 
 }  // namespace cuelock

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "base/state_fields.h"
 #include "cuelist/action_copy_table.h"
 #include "cuelist/action_write_table.h"
 #include "cuelist/loaded_show.h"
@@ -160,6 +161,10 @@ class GoFilter {
   std::deque<RecentOperation> recent_commands_;
   /// While this holds, a copy of a panic has nothing to undo.
   bool is_last_original_panic_ = false;
+
+  CUELOCK_STATE_FIELDS(frame_rate_, lead_frames_, last_original_indexes_, console_writes_,
+                       action_copies_, recent_gos_, recent_panics_, recent_commands_,
+                       is_last_original_panic_)
 };
 
 /// False if a voter has generated `request_id`, so that the sender cannot send it again.

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 
+#include "base/state_fields.h"
 #include "model/request.h"
 #include "model/resolution.h"
 
@@ -52,6 +53,8 @@ class LoadedShow {
   Show show_;
   LogIndex index_;
   std::vector<ListIndex> list_indexes_;
+
+  CUELOCK_STATE_FIELDS(show_, index_, list_indexes_)
 };
 
 /// Assembles shows from their parts, so that no single entry costs a voter much time.
@@ -75,6 +78,8 @@ class ShowLoader {
   std::uint64_t load_id_ = 0;
   std::size_t part_count_ = 0;
   LayerSurfaces followed_surfaces_;
+
+  CUELOCK_STATE_FIELDS(loaded_, staged_, load_id_, part_count_, followed_surfaces_)
 };
 
 }  // namespace cuelock

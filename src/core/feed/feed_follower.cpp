@@ -6,8 +6,6 @@ namespace cuelock {
 namespace {
 
 constexpr int kMaxBatchesPerTick = 16;
-/// A player keeps this many snapshot intervals of older entries, for a sink whose disk is behind.
-constexpr std::int64_t kRetainedIntervalCount = 32;
 /// The sink settles for a player's log only if no voter has sent it a whole batch for this long.
 constexpr Duration kPlayerSourceDelay = 50ms;
 
@@ -27,10 +25,11 @@ std::vector<NodeId> list_fallback_sources(const Rig& rig, NodeId id) {
 
 }  // namespace
 
-FeedFollower::FeedFollower(NodeContext& context, Log initial_log)
+FeedFollower::FeedFollower(NodeContext& context, Log initial_log,
+                           std::optional<SnapshotBuilder::Image> initial_state)
     : context_(context),
       log_(std::move(initial_log)),
-      snapshots_(context, log_),
+      snapshots_(context, log_, std::move(initial_state)),
       fetcher_(context, log_, list_fallback_sources(context.rig, context.id)),
       server_(context, log_, snapshots_) {
   fold_old_entries();

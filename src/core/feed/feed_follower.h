@@ -6,10 +6,14 @@
 
 namespace cuelock {
 
+/// A player keeps this many snapshot intervals of older entries, for a sink whose disk is behind.
+inline constexpr std::int64_t kRetainedIntervalCount = 32;
+
 /// The snapshot and log of a player or the sink. Its suffix may be uncommitted.
 class FeedFollower {
  public:
-  FeedFollower(NodeContext& context, Log initial_log);
+  FeedFollower(NodeContext& context, Log initial_log,
+               std::optional<SnapshotBuilder::Image> initial_state = std::nullopt);
 
   /// `release` is this node's release, which only a later release may contradict.
   void receive_update(NodeId source, const FeedUpdate& update, LogPosition release);

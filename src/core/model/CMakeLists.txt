@@ -1,1 +1,1 @@
-cuelock_add_component(model DEPENDS cuelock_base)
+cuelock_add_component(model DEPENDS cuelock_base TEST_DEPENDS cuelock_storage)

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/state_fields.h"
 #include "base/types.h"
 
 namespace cuelock {
@@ -60,6 +61,8 @@ class HostTable {
  private:
   std::map<NodeId, HostAssignment> assignments_;
   std::int64_t revision_ = 0;
+
+  CUELOCK_STATE_FIELDS(assignments_, revision_)
 };
 
 }  // namespace cuelock

@@ -87,6 +87,19 @@ void Log::reset_base(LogPosition base) {
   base_ = base;
 }
 
+Log::Image Log::copy_image(LogIndex last) const {
+  CUELOCK_INVARIANT(base_ == LogPosition() && last <= get_last_index());
+  const auto resident_count = std::max<std::int64_t>(0, last - get_last_spilled_index());
+  return {
+      spilled_.copy_image(), term_starts_, {resident_.begin(), resident_.begin() + resident_count}};
+}
+
+void Log::restore_image(Image image) {
+  spilled_.restore_image(std::move(image.spilled));
+  term_starts_ = std::move(image.term_starts);
+  resident_.assign(image.resident.begin(), image.resident.end());
+}
+
 void Log::append_entry(LogEntry entry) {
   resident_.push_back(std::move(entry));
   if (resident_.size() <= resident_count_) return;

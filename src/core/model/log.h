@@ -47,6 +47,13 @@ struct LogSlice {
 /// The entries after a base position. Only a snapshot moves the base from the start of the log.
 class Log {
  public:
+  /// The content of a log without a base, for a stored snapshot.
+  struct Image {
+    SpilledSequence::Image spilled;
+    std::vector<LogPosition> term_starts;
+    std::vector<LogEntry> resident;
+  };
+
   Log() = default;
   explicit Log(LogPosition base) : base_(base) {}
   /// Spills all but the last `resident_count` entries to `store`. Positions stay in memory, but
@@ -96,6 +103,10 @@ class Log {
   void discard_through(LogIndex index);
   /// Removes every entry.
   void reset_base(LogPosition base = {});
+
+  /// Has at least the entries up to `last`. It reads no page.
+  [[nodiscard]] Image copy_image(LogIndex last) const;
+  void restore_image(Image image);
 
  private:
   [[nodiscard]] LogIndex get_last_spilled_index() const { return base_.index + spilled_.size(); }

@@ -62,6 +62,13 @@ void SpilledSequence::truncate_elements(std::int64_t count) {
     append_bytes({}, element->get_view());
 }
 
+void SpilledSequence::restore_image(Image image) {
+  size_ = image.size;
+  pages_ = std::move(image.pages);
+  open_page_ = std::move(image.open_page);
+  cache_.clear();
+}
+
 SpilledSequence::PageIterator SpilledSequence::find_page(std::int64_t offset) const {
   return std::ranges::upper_bound(pages_, offset, {}, &Page::end);
 }

@@ -11,6 +11,18 @@ namespace cuelock {
 /// Copies share their pages.
 class SpilledSequence {
  public:
+  struct Page {
+    /// The offset after its last element.
+    std::int64_t end = 0;
+    PageStore::PageNumber number = 0;
+  };
+  /// The content, for a stored snapshot.
+  struct Image {
+    std::int64_t size = 0;
+    std::vector<Page> pages;
+    std::string open_page;
+  };
+
   /// A sequence without a store must stay empty.
   SpilledSequence() = default;
   explicit SpilledSequence(PageStore& store) : store_(&store) {}
@@ -35,12 +47,10 @@ class SpilledSequence {
   /// Keeps the first `count` elements.
   void truncate_elements(std::int64_t count);
 
+  [[nodiscard]] Image copy_image() const { return {size_, pages_, open_page_}; }
+  void restore_image(Image image);
+
  private:
-  struct Page {
-    /// The offset after its last element.
-    std::int64_t end = 0;
-    PageStore::PageNumber number = 0;
-  };
   using PageIterator = std::vector<Page>::const_iterator;
 
   template <typename Value>

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/state_fields.h"
 #include "model/playback_state.h"
 #include "model/show_status.h"
 
@@ -28,6 +29,8 @@ class LevelTable {
   };
 
   std::vector<Fader> faders_;
+
+  CUELOCK_STATE_FIELDS(faders_)
 };
 
 /// The kLevel actions that `stamped` executes, those of a start of a performance included.
@@ -61,6 +64,8 @@ class LevelSchedule {
   LevelTable table_;
   std::map<CueKey, Change> changes_;
   ShowFrame last_immediate_frame_;
+
+  CUELOCK_STATE_FIELDS(frame_rate_, table_, changes_, last_immediate_frame_)
 };
 
 }  // namespace cuelock

@@ -7,6 +7,7 @@
 
 #include <map>
 
+#include "base/state_fields.h"
 #include "model/operation.h"
 
 namespace cuelock {
@@ -30,6 +31,8 @@ class LoggedAssignments {
   HostTable latest_;
   /// The last assignment that a Readmit proves committed.
   LogIndex proven_index_;
+
+  CUELOCK_STATE_FIELDS(assignments_, latest_, proven_index_)
 };
 
 }  // namespace cuelock

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/state_fields.h"
 #include "model/message.h"
 #include "model/operation.h"
 
@@ -32,6 +33,8 @@ class RefusedGoTable {
   void add_to_lists(const StampedRequest& stamped, const RefusedGo& refused);
 
   std::map<std::string, RefusedGo> refused_gos_;
+
+  CUELOCK_STATE_FIELDS(refused_gos_)
 };
 
 }  // namespace cuelock

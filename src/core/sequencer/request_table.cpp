@@ -38,15 +38,16 @@ void RequestRecord::set_reply(const StampedRequest& stamped, ReplyStatus status,
       failure.failed_players.empty() && failure.dependent_cue.empty())
     return;
 
-  details_ = std::make_unique<Reply>();
-  if (!refused) details_->skipped_surfaces = stamped.skipped_surfaces.to_vector();
-  details_->failed_surfaces = failure.failed_surfaces.to_vector();
-  details_->failed_players = failure.failed_players;
-  details_->dependent_cue = failure.dependent_cue;
+  const auto details = std::make_shared<Reply>();
+  details_ = details;
+  if (!refused) details->skipped_surfaces = stamped.skipped_surfaces.to_vector();
+  details->failed_surfaces = failure.failed_surfaces.to_vector();
+  details->failed_players = failure.failed_players;
+  details->dependent_cue = failure.dependent_cue;
   if (stamped.resolution) {
-    details_->list = stamped.resolution->operations.front().list;
-    details_->cue_number = stamped.resolution->operations.front().cue_number;
-    details_->is_ambiguous_go = reason_ == RefusalReason::kDuplicateGo;
+    details->list = stamped.resolution->operations.front().list;
+    details->cue_number = stamped.resolution->operations.front().cue_number;
+    details->is_ambiguous_go = reason_ == RefusalReason::kDuplicateGo;
   }
 }
 
@@ -57,7 +58,7 @@ void RequestRecord::set_reply(Reply reply) {
   has_frames_ = reply.received_frame != ShowFrame();
   requested_frame_ = reply.requested_frame;
   assigned_frame_ = reply.assigned_frame;
-  details_ = std::make_unique<Reply>(std::move(reply));
+  details_ = std::make_shared<Reply>(std::move(reply));
 }
 
 Reply RequestRecord::get_reply() const {
@@ -72,18 +73,27 @@ Reply RequestRecord::get_reply() const {
 }
 
 RequestRecord& RequestTable::add_record(LogIndex index, const StampedRequest& stamped) {
-  auto& record = records_.emplace_back();
+  const auto& id = stamped.request.request_id;
+  // The leader's own requests have no id.
+  auto& record = append_record(
+      id.empty() ? std::nullopt
+                 : std::optional(make_key(hash_bytes_wide(id), stamped.request_scope)),
+      {});
   record.fingerprint = compute_fingerprint(stamped.request);
   record.log_index = index;
   record.scope = stamped.request_scope;
   record.forward_id = stamped.forward_id;
   record.received_frame = stamped.received_frame;
   record.is_cue = std::holds_alternative<Cue>(stamped.request.command);
-  const auto& key = keys_.emplace_back(
-      make_key(hash_bytes_wide(stamped.request.request_id), stamped.request_scope));
-  // The leader's own requests have no id.
-  if (!stamped.request.request_id.empty()) shards_[get_shard_index(key)].resident[key] = &record;
   return record;
+}
+
+RequestRecord& RequestTable::append_record(const std::optional<WideHash>& key,
+                                           RequestRecord record) {
+  auto& appended = records_.emplace_back(std::move(record));
+  keys_.push_back(key);
+  if (key) shards_[get_shard_index(*key)][*key] = &appended;
+  return appended;
 }
 
 void RequestTable::spill_records(LogIndex end) {
@@ -91,14 +101,13 @@ void RequestTable::spill_records(LogIndex end) {
        count < kSpillBatchSize && !records_.empty() && records_.front().log_index < end; ++count) {
     const auto& record = records_.front();
     const auto& key = keys_.front();
-    auto& shard = shards_[get_shard_index(key)];
-    if (shard.resident.erase(key) > 0) {
+    if (key && shards_[get_shard_index(*key)].erase(*key) > 0) {
       CUELOCK_INVARIANT(spilled_.size() < UINT32_MAX);
-      shard.spilled_numbers[find_slot(key).tag] = static_cast<std::uint32_t>(spilled_.size());
+      spilled_index_.add_key(*key, static_cast<std::uint32_t>(spilled_.size()));
     }
     spilled_.append_element(
-        SpilledRecordHeader{key, record.fingerprint, record.decision_index, record.scope,
-                            record.received_frame, record.is_cue ? 1 : 0},
+        SpilledRecordHeader{key.value_or(WideHash()), record.fingerprint, record.decision_index,
+                            record.scope, record.received_frame, record.is_cue ? 1 : 0},
         encode_reply(record.get_reply()));
     records_.pop_front();
     keys_.pop_front();
@@ -107,21 +116,24 @@ void RequestTable::spill_records(LogIndex end) {
 
 void RequestTable::truncate_after(LogIndex last) {
   for (; !records_.empty() && records_.back().log_index > last; records_.pop_back()) {
-    shards_[get_shard_index(keys_.back())].resident.erase(keys_.back());
+    if (const auto& key = keys_.back()) shards_[get_shard_index(*key)].erase(*key);
     keys_.pop_back();
   }
   if (last != LogIndex()) return;
   spilled_.truncate_elements(0);
-  for (auto& shard : shards_) shard.spilled_numbers.clear();
+  spilled_index_ = RequestIndex(store_);
 }
 
 const RequestRecord* RequestTable::find_record(const WideHash& id_hash, std::int64_t first_scope,
                                                std::int64_t last_scope) const {
   for (auto scope = last_scope; scope >= first_scope; --scope) {
     const auto key = make_key(id_hash, scope);
-    const auto& resident = shards_[get_shard_index(key)].resident;
+    const auto& resident = shards_[get_shard_index(key)];
     if (const auto found = resident.find(key); found != resident.end()) return found->second;
-    if (const auto number = find_slot(key).number) return &read_record(*number);
+    for (const auto number : spilled_index_.list_candidates(key)) {
+      if (spilled_.read_element<SpilledRecordHeader>(number).first.key == key)
+        return &read_record(number);
+    }
   }
   return nullptr;
 }
@@ -138,14 +150,32 @@ const RequestRecord& RequestTable::read_record(RecordNumber number) const {
   return loaded_record_;
 }
 
-RequestTable::Slot RequestTable::find_slot(const WideHash& key) const {
-  const auto& numbers = shards_[get_shard_index(key)].spilled_numbers;
-  for (auto tag = static_cast<Tag>(key.front());; ++tag) {
-    const auto found = numbers.find(tag);
-    if (found == numbers.end()) return {tag};
-    if (spilled_.read_element<SpilledRecordHeader>(found->second).first.key == key)
-      return {tag, found->second};
-  }
+RequestRecord& RequestTable::get_resident_record(LogIndex index) {
+  const auto record = std::ranges::lower_bound(records_, index, {}, &RequestRecord::log_index);
+  CUELOCK_INVARIANT(record != records_.end() && record->log_index == index);
+  return *record;
+}
+
+RequestTable::Image RequestTable::copy_image(LogIndex last) const {
+  Image image{spilled_.copy_image(), spilled_index_.get_image()};
+  for (std::size_t index = 0; index < records_.size() && records_[index].log_index <= last; ++index)
+    image.resident.emplace_back(keys_[index], records_[index]);
+  return image;
+}
+
+void RequestTable::restore_image(Image image) {
+  spilled_.restore_image(std::move(image.spilled));
+  spilled_index_.restore_image(std::move(image.spilled_index));
+  for (auto& [key, record] : image.resident) append_record(key, std::move(record));
+}
+
+std::vector<PageStore::PageNumber> RequestTable::Image::list_pages() const {
+  std::vector<PageStore::PageNumber> numbers;
+  numbers.reserve(spilled.pages.size());
+  for (const auto& page : spilled.pages) numbers.push_back(page.number);
+  for (const auto& bucket : spilled_index)
+    numbers.insert(numbers.end(), bucket.page_numbers.begin(), bucket.page_numbers.end());
+  return numbers;
 }
 
 }  // namespace cuelock

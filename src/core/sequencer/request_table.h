@@ -5,8 +5,10 @@
 #include <memory>
 
 #include "base/hash.h"
+#include "base/state_fields.h"
 #include "model/operation.h"
 #include "model/spilled_sequence.h"
+#include "sequencer/request_index.h"
 
 namespace cuelock {
 
@@ -39,20 +41,41 @@ class RequestRecord {
   ShowFrame requested_frame_;
   ShowFrame assigned_frame_;
   /// Holds the other fields, unless they are all empty.
-  std::unique_ptr<Reply> details_;
+  std::shared_ptr<const Reply> details_;
+
+  CUELOCK_STATE_FIELDS(fingerprint, log_index, decision_index, scope, forward_id, received_frame,
+                       is_cue, sets_levels, status_, reason_, has_frames_, requested_frame_,
+                       assigned_frame_, details_)
 };
 
 /// The offset of a record in its RequestTable.
 using RecordNumber = std::int64_t;
 
 /// The records in log order, indexed by a 128-bit hash of the request id and its scope. Of a
-/// spilled record, only an 8-byte index entry stays in memory.
+/// spilled record, only 3 bytes of the RequestIndex stay in memory.
 ///
 /// A reference to a resident record is valid until it is spilled or removed. One to a spilled
 /// record is valid until the next call.
 class RequestTable {
  public:
-  explicit RequestTable(PageStore& store) : spilled_(store) {}
+  /// The content, for a stored snapshot.
+  struct Image {
+    SpilledSequence::Image spilled;
+    RequestIndex::Image spilled_index;
+    /// A record without a request id has no key.
+    std::vector<std::pair<std::optional<WideHash>, RequestRecord>> resident;
+
+    [[nodiscard]] std::vector<PageStore::PageNumber> list_pages() const;
+  };
+
+  explicit RequestTable(PageStore& store) : store_(store), spilled_(store), spilled_index_(store) {}
+
+  /// The records up to `last`, which must cover every spilled one.
+  [[nodiscard]] Image copy_image(LogIndex last) const;
+  /// Requires an empty table.
+  void restore_image(Image image);
+  /// The resident record of the entry `index`, which must exist.
+  [[nodiscard]] RequestRecord& get_resident_record(LogIndex index);
 
   RequestRecord& add_record(LogIndex index, const StampedRequest& stamped);
   /// Spills a few of the records below `end`, which must never change again.
@@ -72,30 +95,22 @@ class RequestTable {
   struct KeyHash {
     std::size_t operator()(const WideHash& key) const { return key.front(); }
   };
-  /// 32 bits of a key or, if another key has taken them, the next free value.
-  using Tag = std::uint32_t;
-  struct Slot {
-    Tag tag = 0;
-    /// Unset if the tag is free.
-    std::optional<RecordNumber> number;
-  };
-  struct Shard {
-    boost::unordered_flat_map<WideHash, const RequestRecord*, KeyHash> resident;
-    boost::unordered_flat_map<Tag, std::uint32_t> spilled_numbers;
-  };
-  /// Growing a single table of a million keys would stall the voter past its election timeout.
+  using Shard = boost::unordered_flat_map<WideHash, const RequestRecord*, KeyHash>;
+  /// Growing a single table would stall the voter.
   static constexpr std::size_t kShardCount = 256;
 
   [[nodiscard]] static std::size_t get_shard_index(const WideHash& key) {
     return key.back() % kShardCount;
   }
-  /// The slot that `key` has or would get. It reads a record only if 40 bits of its key match.
-  [[nodiscard]] Slot find_slot(const WideHash& key) const;
+  RequestRecord& append_record(const std::optional<WideHash>& key, RequestRecord record);
 
+  PageStore& store_;
   SpilledSequence spilled_;
+  RequestIndex spilled_index_;
   mutable RequestRecord loaded_record_;
   std::deque<RequestRecord> records_;
-  std::deque<WideHash> keys_;  ///< Parallel to `records_`.
+  std::deque<std::optional<WideHash>> keys_;  ///< Parallel to `records_`.
+  /// Index `records_`.
   std::array<Shard, kShardCount> shards_;
 };
 

@@ -80,9 +80,27 @@ MediaVersion VoterState::get_previous_media_version() const {
   return previous;
 }
 
-VoterStateMachine::VoterStateMachine(NodeContext& context, const Log& log, PageStore& store)
+VoterStateMachine::VoterStateMachine(NodeContext& context, const Log& log, PageStore& store,
+                                     std::optional<Image> image)
     : context_(context), log_(log), state_(context.rig), requests_(store) {
+  if (image) {
+    position_ = image->position;
+    state_ = std::move(image->state);
+    requests_.restore_image(std::move(image->requests));
+    for (auto& undecided : state_.undecided)
+      undecided.record = &requests_.get_resident_record(undecided.index);
+    reset_undecided_records();
+    add_checkpoint();
+  }
   follow_log();
+}
+
+VoterStateMachine::Image VoterStateMachine::copy_image() const {
+  // State that is derived from the log belongs in VoterState, or the image would lack it.
+  const auto& [context, log, last_position, truncation_count, last_state, requests, checkpoints,
+               spill_end] = *this;
+  const auto& [position, state] = checkpoints.front();
+  return {position, state, requests.copy_image(position.index)};
 }
 
 const RequestRecord* VoterStateMachine::find_record(const WideHash& id_hash,
@@ -135,6 +153,10 @@ void VoterStateMachine::restore_checkpoint() {
   state_ = checkpoints_.empty() ? VoterState(context_.rig) : checkpoints_.back().state;
   requests_.truncate_after(position_.index);
   spill_end_ = std::min(spill_end_, position_.index);
+  reset_undecided_records();
+}
+
+void VoterStateMachine::reset_undecided_records() {
   for (const auto& undecided : state_.undecided) {
     undecided.record->decision_index = {};
     undecided.record->set_reply(read_request(undecided), ReplyStatus::kUnconfirmed);

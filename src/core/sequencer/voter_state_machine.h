@@ -102,13 +102,40 @@ struct VoterState {
   [[nodiscard]] const SinkRound& get_committed_sink_round(LogIndex commit_index) const;
   /// The last version other than the active one, or 0.
   [[nodiscard]] MediaVersion get_previous_media_version() const;
+
+  CUELOCK_STATE_FIELDS(undecided, decided_index, last_decision_index, release_index,
+                       unconfirmed_cancels, minimum_frame, schedule, levels, out_of_service,
+                       previous_out_of_service, disabled_by_operator, epochs, media_switches, shows,
+                       show_load_frame, decided_transport, transport, go_filter, broadcast_filter,
+                       refused_gos, last_go, last_go_index, ambiguous_gos, scope_end_frames,
+                       performance_scope, last_performance_command_index, last_chase_input_index,
+                       last_playback_frame, last_panic_frame, stamped_panic, hosts, sink_rounds)
 };
 
 /// Keeps a VoterState and a RequestTable equal to a function of the log. Every voter has one,
 /// which is why each gives the same answer to a request.
 class VoterStateMachine {
  public:
-  VoterStateMachine(NodeContext& context, const Log& log, PageStore& store);
+  /// A checkpoint with its records. It is valid for a log that contains `position`.
+  struct Image {
+    LogPosition position;
+    /// Its pointers to records are invalid.
+    VoterState state;
+    RequestTable::Image requests;
+
+    CUELOCK_STATE_FIELDS(position, state, requests)
+  };
+
+  /// Applies the entries of `log` after `image`, or all of them.
+  VoterStateMachine(NodeContext& context, const Log& log, PageStore& store,
+                    std::optional<Image> image = std::nullopt);
+
+  /// That of the oldest checkpoint, or 0.
+  [[nodiscard]] LogIndex get_image_index() const {
+    return checkpoints_.empty() ? LogIndex() : checkpoints_.front().position.index;
+  }
+  /// Requires a checkpoint.
+  [[nodiscard]] Image copy_image() const;
 
   /// Reads new entries. If a suffix was replaced, it first returns to a checkpoint before it.
   void follow_log();
@@ -142,6 +169,8 @@ class VoterStateMachine {
   };
 
   void restore_checkpoint();
+  /// Undoes the decisions that were made after `state_` was saved.
+  void reset_undecided_records();
   void add_checkpoint();
   RequestRecord& add_record(const StampedRequest& stamped);
   /// The last record becomes `last_go`.

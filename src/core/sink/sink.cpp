@@ -135,6 +135,8 @@ void Sink::run_ticks(bool was_running) {
   // The leader's report leaves before the messages to the players.
   if (const auto decision = arbiter_.poll()) presenter_.update_players(*decision);
   report_to_voters();
+  if (log_.get_complete_entries() != nullptr)
+    log_.snapshot_writer.poll(log_.feed.get_snapshots(), log_.store);
   load_.count_messages(std::ssize(context_.outbox));
 }
 

@@ -5,7 +5,7 @@ namespace cuelock {
 SinkLog::SinkLog(NodeContext& context, Disk& disk)
     : is_paired(context.rig.has_sink_pairs()),
       store(context, disk),
-      feed(context, store.get_stored_log()),
+      feed(context, store.get_stored_log(), load_sink_snapshot(context, store)),
       entries(feed.get_log()),
       confirmations(context.rig.get_all_surfaces() -
                     context.rig.get_pair_surfaces(context.rig.get_pair(context.id))),

@@ -3,6 +3,7 @@
 #include "feed/feed_follower.h"
 #include "sink/confirmation_tracker.h"
 #include "sink/panic_filter.h"
+#include "sink/sink_snapshots.h"
 #include "sink/sink_store.h"
 #include "timeline/timeline.h"
 
@@ -40,6 +41,7 @@ struct SinkLog {
   ConfirmationTracker confirmations;
   PanicFilter panics;
   Timeline timeline;
+  SinkSnapshotWriter snapshot_writer;
   /// ReleaseRequest::limit of the current round.
   LogPosition limit;
   /// False while a sink of a pair must put out nothing.

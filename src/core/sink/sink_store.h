@@ -59,6 +59,15 @@ class SinkStore {
   /// Returns whether a write is in progress or waits for entries to load.
   bool store_released(const Log* log, const ClockBound& clock_bound);
 
+  /// See WriteAheadLog.
+  [[nodiscard]] std::optional<std::string> take_snapshot_state() {
+    return file_.take_snapshot_state();
+  }
+  [[nodiscard]] bool check_snapshot_due(LogIndex index) { return file_.check_snapshot_due(index); }
+  void start_snapshot_write(PageStore::SnapshotEncoder encode_node_state) {
+    file_.start_snapshot_write(std::move(encode_node_state));
+  }
+
  private:
   struct PendingRelease {
     LogIndex previous_index;

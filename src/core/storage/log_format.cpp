@@ -125,6 +125,10 @@ Result<> replay_segment(const Segment& segment, StoredLog& stored,
     stored.log.merge_slice(record->slice);
     stored.tail = header->get_tail(address);
     if (header->is_compacted()) ++stored.compacted_segment_count;
+    if (header->is_sealing()) {
+      stored.segment_start = {stored.tail, stored.hard_state, stored.writer,
+                              stored.log.get_last_position()};
+    }
   }
   return {};
 }
@@ -168,6 +172,30 @@ Result<> replay_log_records(const SegmentReader& segments, StoredLog& stored,
     minimum = segment->number + 1;
   }
   return {};
+}
+
+Result<ChainSummary> verify_segments(const SegmentReader& segments, SegmentNumber end) {
+  ChainSummary summary;
+  auto& tail = summary.tail;
+  for (SegmentNumber number = 0; number < end; ++number) {
+    const auto next = segments.read_next_segment(number);
+    if (!next) return tl::unexpected(next.error());
+    const std::optional<Segment>& segment = *next;
+    if (!segment || segment->number != number) break;
+    while (tail.get_address().segment == number) {
+      const auto header = read_valid_header(segment->bytes, tail.get_address().offset);
+      if (!header || header->previous_hash != tail.hash) return summary;
+      tail = header->get_tail(tail.get_address());
+      if (header->is_compacted()) ++summary.compacted_segment_count;
+    }
+  }
+  return summary;
+}
+
+bool is_compacted_segment(std::string_view first_block) {
+  RecordHeader header{};
+  first_block.copy(reinterpret_cast<char*>(&header), sizeof header);
+  return header.is_compacted();
 }
 
 std::optional<std::string> compact_segment(std::string_view bytes) {

@@ -30,6 +30,14 @@ struct LogFileTail {
   bool operator==(const LogFileTail&) const = default;
 };
 
+/// The result of replaying every segment before that of `tail`, apart from the entries.
+struct SegmentStart {
+  LogFileTail tail;
+  HardState hard_state;
+  Incarnation writer;
+  LogPosition last_position;
+};
+
 struct StoredLog {
   HardState hard_state;
   Log log;
@@ -44,6 +52,13 @@ struct StoredLog {
   std::size_t compacted_segment_count = 0;
   /// The last bound with each wall origin, in order. A compacted segment has only its last one.
   std::vector<ClockBound> clock_bounds;
+  /// Of the segment of `tail`.
+  SegmentStart segment_start;
+};
+
+struct ChainSummary {
+  LogFileTail tail;
+  std::size_t compacted_segment_count = 0;
 };
 
 [[nodiscard]] std::filesystem::path get_segment_path(const std::filesystem::path& data_directory,
@@ -62,6 +77,14 @@ struct StoredLog {
 /// Continues `load_log` from `stored.tail`, whose segment must not have been compacted since.
 [[nodiscard]] Result<> replay_log_records(const SegmentReader& segments, StoredLog& stored,
                                           std::optional<LogFileTail> stop_at = std::nullopt);
+
+/// Follows the valid records up to the start of segment `end`, and decodes none. Fails only if
+/// `segments` does.
+[[nodiscard]] Result<ChainSummary> verify_segments(const SegmentReader& segments,
+                                                   SegmentNumber end);
+
+/// Judges by the first block of a segment, and verifies no hash.
+[[nodiscard]] bool is_compacted_segment(std::string_view first_block);
 
 /// One unpadded record whose replay has the same result, including the tail, as that of the sealed
 /// segment `bytes`. Returns nothing if the segment is unsealed, damaged or already compacted.

@@ -1,4 +1,5 @@
 #include "storage/write_ahead_log.h"
+#include "storage/log_snapshot.h"
 
 #include <stdexcept>
 
@@ -11,10 +12,23 @@ namespace {
 /// none from the disk.
 constexpr std::size_t kResidentIntervalCount = 128;
 constexpr Duration kWriteRetryInterval = 1s;
+/// A stored snapshot follows 8,192 entries and about a second after the previous one.
+constexpr std::int64_t kIntervalsPerStoredSnapshot = 128;
+constexpr Duration kSnapshotCheckDelayPerEntry = 15ms;
+/// Keeps the voters from syncing their snapshots together, which could delay a commit.
+constexpr Duration kSnapshotCheckDelayPerVoter = 1ms;
 
-StoredLog load_spilling_log(const Rig& rig, Disk& disk, std::optional<LogFileTail> stop_at = {}) {
-  StoredLog stored{.log = {disk.get_page_store(), kResidentIntervalCount * rig.snapshot_interval}};
-  const auto result = replay_log_records(disk, stored, stop_at);
+StoredLog make_spilling_log(const Rig& rig, Disk& disk) {
+  return {.log = {disk.get_page_store(), kResidentIntervalCount * rig.snapshot_interval}};
+}
+
+StoredLog load_spilling_log(const Rig& rig, Disk& disk, const Result<StoredLog>& prefix,
+                            std::optional<LogFileTail> stop_at = {}) {
+  const bool uses_prefix =
+      prefix && (!stop_at || stop_at->packed_address >= prefix->tail.packed_address);
+  auto stored = uses_prefix ? *prefix : make_spilling_log(rig, disk);
+  const auto result =
+      prefix ? replay_log_records(disk, stored, stop_at) : tl::unexpected(prefix.error());
   if (result) return stored;
   if (disk.get_write_state() != Disk::WriteState::kFailed)
     throw std::runtime_error(result.error().message);
@@ -27,15 +41,17 @@ StoredLog load_spilling_log(const Rig& rig, Disk& disk, std::optional<LogFileTai
 
 WriteAheadLog::WriteAheadLog(NodeContext& context, Disk& disk, std::optional<MarkedTail> marked)
     : context_(context), disk_(disk) {
-  auto stored = load_spilling_log(context.rig, disk);
+  const auto prefix = load_log_prefix();
+  auto stored = load_spilling_log(context.rig, disk, prefix);
   const bool ends_at_marker = marked && stored.tail == marked->tail;
   if (marked && !ends_at_marker && stored.writer == marked->writer) {
-    stored = load_spilling_log(context.rig, disk, marked->tail);
+    stored = load_spilling_log(context.rig, disk, prefix, marked->tail);
     if (stored.tail == marked->tail) discarded_writer_ = marked->writer;
   }
   log_ = std::move(stored.log);
   hard_state_ = stored.hard_state;
   durable_ = {hard_state_, log_.get_last_index(), stored.tail};
+  segment_start_ = next_segment_start_ = stored.segment_start;
   if (!ends_at_marker) before_first_sync_ = {.tail = stored.tail};
   if (stored.damaged) {
     context_.record_event("log_file_damaged");
@@ -43,6 +59,42 @@ WriteAheadLog::WriteAheadLog(NodeContext& context, Disk& disk, std::optional<Mar
     damage_end_offset_ = stored.damage_end_offset;
   }
   if (stored.compacted_segment_count > 0) context_.record_event("compacted_segment_loaded");
+}
+
+Result<StoredLog> WriteAheadLog::load_log_prefix() {
+  auto stored = make_spilling_log(context_.rig, disk_);
+  auto snapshot = disk_.get_page_store().load_snapshot();
+  if (!snapshot) return stored;
+  const auto is_restored = restore_log_prefix(context_, snapshot->log_bytes, disk_, stored);
+  if (!is_restored) return tl::unexpected(is_restored.error());
+  if (*is_restored) {
+    snapshot_state_ = std::move(snapshot->state_bytes);
+  } else {
+    context_.record_event("stored_snapshot_ignored");
+    disk_.get_page_store().discard_snapshot();
+  }
+  return stored;
+}
+
+bool WriteAheadLog::check_snapshot_due(LogIndex index) {
+  // The timer requests no poll: a node that nothing wakes has no new entries.
+  if (context_.now < next_snapshot_check_) return false;
+  const auto interval = context_.rig.snapshot_interval;
+  const auto rank = static_cast<std::int64_t>(context_.id.value % kMaxVoterCount);
+  next_snapshot_check_ =
+      context_.now +
+      (interval * (kSnapshotCheckDelayPerEntry + (rank * kSnapshotCheckDelayPerVoter)));
+  snapshot_index_ = std::min(snapshot_index_, index);
+  if (index - snapshot_index_ < kIntervalsPerStoredSnapshot * interval || before_first_sync_ ||
+      !log_.contains(segment_start_.last_position) || disk_.get_page_store().is_writing_snapshot())
+    return false;
+  snapshot_index_ = index;
+  return true;
+}
+
+void WriteAheadLog::start_snapshot_write(PageStore::SnapshotEncoder encode_node_state) {
+  disk_.get_page_store().start_snapshot_write(
+      make_snapshot_encoder(context_, log_, segment_start_, std::move(encode_node_state)));
 }
 
 bool WriteAheadLog::is_hard_state_durable() const {
@@ -78,6 +130,7 @@ std::optional<LogIndex> WriteAheadLog::merge_slice(const LogSlice& slice) {
 bool WriteAheadLog::finish_write() {
   if (!in_progress_ || disk_.get_write_state() != Disk::WriteState::kSynced) return false;
   durable_ = *in_progress_;
+  if (durable_.tail == next_segment_start_.tail) segment_start_ = next_segment_start_;
   in_progress_.reset();
   before_first_sync_.reset();
   discarded_writer_.reset();
@@ -118,6 +171,8 @@ void WriteAheadLog::write_record() {
     write.orphans_later_segments = true;
   }
   in_progress_ = {hard_state_, last_index, tail};
+  if (tail.get_address().offset == 0)
+    next_segment_start_ = {tail, hard_state_, get_writer(), log_.get_last_position()};
   write_start_ = context_.now;
   disk_.start_write(std::move(write));
 }

@@ -65,7 +65,19 @@ class WriteAheadLog {
   /// Repeats a failed write, at most once a second.
   void retry_failed_write();
 
+  /// StoredSnapshot::state_bytes, once, if the snapshot had a prefix of this log. The state may
+  /// depend on later entries that the log lacks.
+  [[nodiscard]] std::optional<std::string> take_snapshot_state() {
+    return std::exchange(snapshot_state_, std::nullopt);
+  }
+  /// Returns true once for each snapshot that is due. The node's state has reached `index`.
+  [[nodiscard]] bool check_snapshot_due(LogIndex index);
+  /// Requires that `check_snapshot_due` has just returned true.
+  void start_snapshot_write(PageStore::SnapshotEncoder encode_node_state);
+
  private:
+  /// The part of the log that the stored snapshot supplies, which may be empty.
+  [[nodiscard]] Result<StoredLog> load_log_prefix();
   void write_record();
 
   NodeContext& context_;
@@ -84,6 +96,13 @@ class WriteAheadLog {
   /// Set for a damaged log. The first write erases the unusable records of its segment up to this
   /// offset, and sets the later segments aside.
   std::optional<std::uint64_t> damage_end_offset_;
+
+  /// Of the durable tail's segment, and of that after the write in progress.
+  SegmentStart segment_start_;
+  SegmentStart next_segment_start_;
+  std::optional<std::string> snapshot_state_;
+  LogIndex snapshot_index_;
+  LocalTime next_snapshot_check_ = kDistantPast;
 };
 
 }  // namespace cuelock

@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "base/state_fields.h"
 #include "timeline/layer.h"
 #include "timeline/request_queue.h"
 
@@ -53,6 +54,8 @@ class CueSchedule {
   PlaybackState state_;
   /// The cues of each frame are in log order.
   std::map<ShowFrame, std::vector<ScheduledCue>> scheduled_;
+
+  CUELOCK_STATE_FIELDS(state_, scheduled_)
 };
 
 }  // namespace cuelock

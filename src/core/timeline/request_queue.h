@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/state_fields.h"
 #include "model/operation.h"
 #include "model/playback_state.h"
 
@@ -16,6 +17,12 @@ struct TimedRequest : ScheduledCue {
   /// Empty for a projected cue.
   [[nodiscard]] SurfaceSet get_required_surfaces() const {
     return stamped ? stamped->get_required_surfaces() : SurfaceSet();
+  }
+  /// For wire/state_codec.h, which cannot reflect on a class with a base.
+  auto tie_fields() { return std::tie<ScheduledCue, LogIndex>(*this, stamp_index); }
+  [[nodiscard]] auto tie_fields() const {
+    static_assert(sizeof(*this) == sizeof(ScheduledCue) + sizeof stamp_index);
+    return std::tie<const ScheduledCue, const LogIndex>(*this, stamp_index);
   }
 };
 
@@ -53,6 +60,8 @@ class RequestQueue {
 
  private:
   std::vector<TimedRequest> requests_;
+
+  CUELOCK_STATE_FIELDS(requests_)
 };
 
 }  // namespace cuelock

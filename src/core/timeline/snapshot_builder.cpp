@@ -50,8 +50,16 @@ Snapshot make_empty_snapshot(const Rig& rig, NodeId node) {
 
 }  // namespace
 
-SnapshotBuilder::SnapshotBuilder(NodeContext& context, const Log& log)
-    : context_(context), log_(log), schedule_(make_empty_snapshot(context.rig, context.id)) {}
+SnapshotBuilder::SnapshotBuilder(NodeContext& context, const Log& log, std::optional<Image> image)
+    : context_(context), log_(log), schedule_(make_empty_snapshot(context.rig, context.id)) {
+  if (image) std::tie(schedule_, unsettled_, position_, read_position_) = image->tie_fields();
+}
+
+SnapshotBuilder::Image SnapshotBuilder::copy_image() const {
+  // A new member must be added to the image, and then to this binding.
+  const auto& [context, log, schedule, unsettled, position, read_position] = *this;
+  return {schedule, unsettled, position, read_position};
+}
 
 void SnapshotBuilder::install_snapshot(std::optional<Snapshot> snapshot) {
   if (!snapshot) snapshot = make_empty_snapshot(context_.rig, context_.id);

@@ -11,7 +11,19 @@ namespace cuelock {
 /// its `last_index`, executed up to its `settled_frame`.
 class SnapshotBuilder {
  public:
-  SnapshotBuilder(NodeContext& context, const Log& log);
+  /// The whole state of a builder. It is valid for a log that contains `read_position`.
+  struct Image {
+    CueSchedule schedule{Snapshot()};
+    RequestQueue unsettled;
+    LogPosition position;
+    LogPosition read_position;
+
+    CUELOCK_STATE_FIELDS(schedule, unsettled, position, read_position)
+  };
+
+  SnapshotBuilder(NodeContext& context, const Log& log, std::optional<Image> image = std::nullopt);
+
+  [[nodiscard]] Image copy_image() const;
 
   /// Continues from `snapshot`, or from the start of the log.
   void install_snapshot(std::optional<Snapshot> snapshot);

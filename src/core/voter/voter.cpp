@@ -25,10 +25,12 @@ Voter::Voter(NodeContext& context, Disk& disk)
       log_(store_.get_log()),
       raft_(context, store_),
       clock_(context, store_.get_hard_state().clock_bound),
-      state_machine_(context, log_, disk.get_page_store()),
+      stored_images_(load_voter_snapshot(context, store_.take_snapshot_state(), log_)),
+      state_machine_(context, log_, disk.get_page_store(),
+                     std::exchange(stored_images_.state_machine, std::nullopt)),
       gateway_(context, state_machine_),
       publisher_(context, log_, sink_status_.surfaces),
-      snapshots_(context, log_),
+      snapshots_(context, log_, std::exchange(stored_images_.playback, std::nullopt)),
       server_(context, log_, snapshots_),
       media_table_(context),
       sink_fetcher_(context, log_, context.rig.list_sinks()) {
@@ -213,6 +215,14 @@ void Voter::process_requests() {
                      {sink_monitor_.get_verdict(), context_.now < forced_until_});
   }
   advance_snapshot();
+  store_snapshot();
+}
+
+void Voter::store_snapshot() {
+  if (!store_.check_snapshot_due(
+          std::min(state_machine_.get_image_index(), snapshots_.get_read_position().index)))
+    return;
+  store_.start_snapshot_write(make_voter_snapshot_encoder(state_machine_, snapshots_));
 }
 
 void Voter::advance_snapshot() {

@@ -13,6 +13,7 @@
 #include "voter/level_replicator.h"
 #include "voter/panic_monitor.h"
 #include "voter/sink_monitor.h"
+#include "voter/voter_snapshot.h"
 
 namespace cuelock {
 
@@ -54,6 +55,8 @@ class Voter final : public Node {
 
   [[nodiscard]] ClusterStatus get_status() const;
   [[nodiscard]] const Raft& get_raft() const { return raft_; }
+  [[nodiscard]] const Log& get_log() const { return log_; }
+  [[nodiscard]] const VoterStateMachine& get_state_machine() const { return state_machine_; }
   [[nodiscard]] LogIndex get_last_index() const { return log_.get_last_index(); }
   [[nodiscard]] std::optional<Duration> get_clock_error() const { return clock_.get_error(); }
   [[nodiscard]] std::optional<ShowTime> get_show_time(LocalTime time) const {
@@ -88,6 +91,7 @@ class Voter final : public Node {
   void process_requests();
   void poll_gateway();
   void advance_snapshot();
+  void store_snapshot();
 
   [[nodiscard]] bool is_sink_reachable() const { return sinks_.is_any_reachable(); }
   [[nodiscard]] bool lacks_released_entries() const;
@@ -103,6 +107,8 @@ class Voter final : public Node {
   const Log& log_;
   Raft raft_;
   ClockFollower clock_;
+  /// Used only during construction.
+  VoterImages stored_images_;
   VoterStateMachine state_machine_;
   Gateway gateway_;
   SinkStatusTable sinks_{context_};

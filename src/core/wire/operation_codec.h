@@ -33,7 +33,7 @@ struct EncodedRequest {
 
 [[nodiscard]] Request decode_request_bytes(std::string_view bytes);
 
-/// For spilled request records, which no other process reads.
+/// For spilled request records, which no other build reads.
 [[nodiscard]] std::string encode_reply(const Reply& reply);
 [[nodiscard]] Reply decode_reply(std::string_view bytes);
 

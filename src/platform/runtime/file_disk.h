@@ -33,8 +33,13 @@ class FileDisk final : public Disk {
   /// Finishes the write and the compactions in progress.
   ~FileDisk() override;
 
+  /// The stored snapshot of another cluster is ignored.
+  void set_cluster_id(std::string_view cluster_id) { spill_file_.set_cluster_id(cluster_id); }
   /// A later read of a segment fails if it takes longer than `timeout`.
-  void set_read_timeout(Duration timeout) { read_timeout_ = timeout; }
+  void set_read_timeout(Duration timeout) {
+    read_timeout_ = timeout;
+    spill_file_.set_read_timeout(timeout);
+  }
   /// True from such a failure until `replace_unread_log`.
   [[nodiscard]] bool has_read_timed_out() const { return overdue_read_.valid(); }
   /// Requires `has_read_timed_out()`.

@@ -73,6 +73,9 @@ void SegmentDirectory::sync_segment(SegmentNumber number) const {
 
 void SegmentDirectory::compact_segment_file(SegmentNumber number) const {
   const auto path = get_path(number);
+  std::string first_block(kDiskBlockBytes, '\0');
+  read_at(open_file(path, O_RDONLY), 0, first_block);
+  if (is_compacted_segment(first_block)) return;
   if (const auto compacted = compact_segment(read_file_throttled(path)))
     write_file(path, *compacted);
 }

@@ -18,7 +18,8 @@ constexpr Duration kEvictionInterval = 20ms;
 
 }  // namespace
 
-SpillFile::SpillFile(std::filesystem::path directory) : directory_(std::move(directory)) {
+SpillFile::SpillFile(std::filesystem::path directory) : files_(std::move(directory)) {
+  snapshot_writer_.post_task([] { set_thread_priority(Priority::kNormal); });
   worker_.post_task([] { set_thread_priority(Priority::kLogWriter); });
 }
 
@@ -32,12 +33,12 @@ void SpillFile::evict_pages(LocalTime now) {
 PageStore::PageNumber SpillFile::store_page(std::string bytes) {
   evict_pages(read_monotonic_clock());
   const auto number = ranges_.size();
-  const auto range = ranges_.emplace_back(FileRange{file_bytes_, bytes.size(), hash_bytes(bytes)});
+  const auto range = ranges_.emplace_back(PageRange{file_bytes_, bytes.size(), hash_bytes(bytes)});
   file_bytes_ += bytes.size();
   auto& page = resident_[number];
   page.bytes = SharedBytes(std::move(bytes));
   page.loaded = true;
-  worker_.post_task([this, range, &page] { write_range(range, page); });
+  worker_.post_task([this, number, range, &page] { write_range(number, range, page); });
   return number;
 }
 
@@ -59,10 +60,12 @@ SharedBytes SpillFile::read_page(PageNumber number) {
   return read_range(ranges_.at(number));
 }
 
-void SpillFile::write_range(const FileRange& range, ResidentPage& page) {
+void SpillFile::write_range(PageNumber number, const PageRange& range, ResidentPage& page) {
   try {
-    if (!file_.is_open()) file_ = open_file(directory_, O_RDWR | O_TMPFILE, kPrivateFileMode);
+    if (!file_.is_open()) file_ = files_.open_spill_file(O_CREAT);
     write_at(file_, range.offset, page.bytes.get_view());
+    written_ranges_.resize(number);
+    written_ranges_.push_back(range);
     write_failed_ = false;
     page.evictable = true;
   } catch (const std::system_error& error) {
@@ -71,7 +74,7 @@ void SpillFile::write_range(const FileRange& range, ResidentPage& page) {
   }
 }
 
-void SpillFile::load_range(const FileRange& range, ResidentPage& page) const {
+void SpillFile::load_range(const PageRange& range, ResidentPage& page) const {
   try {
     page.bytes = read_range(range);
     page.loaded = true;
@@ -81,17 +84,65 @@ void SpillFile::load_range(const FileRange& range, ResidentPage& page) const {
   page.evictable = true;
 }
 
-SharedBytes SpillFile::read_range(const FileRange& range) const {
-  std::string bytes(range.byte_count, '\0');
-  std::string cause = "wrong checksum";
-  try {
-    read_at(file_, range.offset, bytes);
-    if (hash_bytes(bytes) == range.hash) return SharedBytes(std::move(bytes));
-  } catch (const std::system_error& error) {
-    cause = error.code().message();
+SharedBytes SpillFile::read_range(const PageRange& range) const {
+  std::string bytes;
+  files_.read_page(file_, range, bytes);
+  return SharedBytes(std::move(bytes));
+}
+
+std::optional<StoredSnapshot> SpillFile::load_snapshot() {
+  auto loaded = files_.load_snapshot(read_timeout_);
+  if (!loaded) {
+    discard_snapshot();
+    return std::nullopt;
   }
-  throw std::runtime_error(fmt::format("cannot read offset {} of the spill file in {}: {}",
-                                       range.offset, directory_.string(), cause));
+  file_ = std::move(loaded->spill_file);
+  auto& [owner, snapshot, page_ranges] = loaded->content;
+  for (std::size_t index = 0; index < page_ranges.size(); ++index) {
+    const auto number = snapshot.page_numbers[index];
+    ranges_.resize(std::max(ranges_.size(), number + 1));
+    const auto& range = ranges_[number] = page_ranges[index];
+    file_bytes_ = std::max(file_bytes_, range.offset + range.byte_count);
+  }
+  written_ranges_ = ranges_;
+  return std::move(snapshot);
+}
+
+void SpillFile::discard_snapshot() {
+  ranges_.clear();
+  file_bytes_ = 0;
+  worker_.post_task([this] {
+    written_ranges_.clear();
+    file_ = {};
+    files_.remove_files();
+  });
+}
+
+void SpillFile::start_snapshot_write(SnapshotEncoder encode) {
+  is_writing_snapshot_ = true;
+  // The worker gets here after it has written every page to which the snapshot can refer.
+  worker_.post_task([this, encode = std::move(encode)]() mutable {
+    snapshot_writer_.post_task(
+        [this, encode = std::move(encode), ranges = written_ranges_]() mutable {
+          write_snapshot(encode, ranges);
+          // Freeing the copied state takes the lock of the protocol thread's heap.
+          set_thread_priority(Priority::kLogWriter);
+          encode = nullptr;
+          set_thread_priority(Priority::kNormal);
+          is_writing_snapshot_ = false;
+        });
+  });
+}
+
+void SpillFile::write_snapshot(const SnapshotEncoder& encode,
+                               const std::deque<PageRange>& written_ranges) const {
+  SnapshotFile content{.snapshot = encode()};
+  for (const auto number : content.snapshot.page_numbers) {
+    // The failure of that write has been logged.
+    if (number >= written_ranges.size() || written_ranges[number].byte_count == 0) return;
+    content.page_ranges.push_back(written_ranges[number]);
+  }
+  files_.write_snapshot(std::move(content));
 }
 
 }  // namespace cuelock

@@ -6,14 +6,13 @@
 #include <map>
 
 #include "base/time.h"
-#include "model/page_store.h"
-#include "system/file_descriptor.h"
+#include "runtime/snapshot_files.h"
 #include "system/worker_thread.h"
 
 namespace cuelock {
 
-/// Keeps pages in a file without a name, which the kernel deletes when the process ends. Only one
-/// thread may call it.
+/// Keeps pages in the file `spill` of a data directory, and a snapshot in its file `snapshot`. Only
+/// one thread may call it.
 class SpillFile final : public PageStore {
  public:
   explicit SpillFile(std::filesystem::path directory);
@@ -23,16 +22,19 @@ class SpillFile final : public PageStore {
   bool prefetch_page(PageNumber number) override;
   [[nodiscard]] SharedBytes read_page(PageNumber number) override;
 
+  /// These two must precede `load_snapshot`. It gives up if one read takes longer than `timeout`.
+  void set_cluster_id(std::string_view cluster_id) { files_.set_cluster_id(cluster_id); }
+  void set_read_timeout(Duration timeout) { read_timeout_ = timeout; }
+  [[nodiscard]] std::optional<StoredSnapshot> load_snapshot() override;
+  void discard_snapshot() override;
+  void start_snapshot_write(SnapshotEncoder encode) override;
+  [[nodiscard]] bool is_writing_snapshot() const override { return is_writing_snapshot_; }
+
   [[nodiscard]] std::size_t count_resident_pages() const { return resident_.size(); }
 
  private:
   static constexpr std::size_t kPageBytes = 32U << 10U;
 
-  struct FileRange {
-    std::uint64_t offset = 0;
-    std::uint64_t byte_count = 0;
-    std::uint64_t hash = 0;
-  };
   struct ResidentPage {
     SharedBytes bytes;
     std::atomic<bool> loaded = false;
@@ -42,20 +44,28 @@ class SpillFile final : public PageStore {
   };
 
   void evict_pages(LocalTime now);
-  void write_range(const FileRange& range, ResidentPage& page);
-  void load_range(const FileRange& range, ResidentPage& page) const;
-  [[nodiscard]] SharedBytes read_range(const FileRange& range) const;
+  void write_range(PageNumber number, const PageRange& range, ResidentPage& page);
+  void load_range(const PageRange& range, ResidentPage& page) const;
+  [[nodiscard]] SharedBytes read_range(const PageRange& range) const;
+  void write_snapshot(const SnapshotEncoder& encode,
+                      const std::deque<PageRange>& written_ranges) const;
 
-  const std::filesystem::path directory_;
-  std::deque<FileRange> ranges_;
+  SnapshotFiles files_;
+  std::optional<Duration> read_timeout_;
+  std::deque<PageRange> ranges_;
   std::uint64_t file_bytes_ = 0;
   std::map<PageNumber, ResidentPage> resident_;
   LocalTime eviction_time_ = kDistantPast;
 
   /// The worker opens it before any page becomes evictable.
   FileDescriptor file_;
-  /// Used only by the worker.
+  /// These two are used only by the worker. The range of an unwritten page is empty.
   bool write_failed_ = false;
+  std::deque<PageRange> written_ranges_;
+
+  std::atomic<bool> is_writing_snapshot_ = false;
+  /// Its encoding and its syncs would delay the worker's prefetches.
+  WorkerThread snapshot_writer_{"snapshot-writer"};
   WorkerThread worker_{"spill-file"};
 };
 

@@ -1,10 +1,26 @@
 #include "system/files.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 
 #include "system/system_call.h"
 
 namespace cuelock {
+namespace {
+
+/// With small pages, the page faults take longer than reading a cached file.
+std::string allocate_buffer(std::size_t byte_count) {
+  constexpr std::size_t kHugePageBytes = 2U << 20U;
+  std::string bytes;
+  bytes.reserve(byte_count);
+  void* start = bytes.data();
+  if (auto space = byte_count; std::align(kHugePageBytes, kHugePageBytes, start, space) != nullptr)
+    ::madvise(start, space / kHugePageBytes * kHugePageBytes, MADV_HUGEPAGE);
+  bytes.resize(byte_count);
+  return bytes;
+}
+
+}  // namespace
 
 FileDescriptor open_file(const std::filesystem::path& path, int flags, mode_t mode) {
   const std::string operation = "cannot open " + path.string();
@@ -18,7 +34,7 @@ Result<std::string> read_file(const std::filesystem::path& path, std::size_t max
     if (size > max_bytes) {
       return make_error("{} has {} bytes; the limit is {}", path.string(), size, max_bytes);
     }
-    std::string bytes(size, '\0');
+    auto bytes = allocate_buffer(size);
     bytes.resize(read_at(open_file(path, O_RDONLY), 0, bytes));
     return bytes;
   } catch (const std::system_error& error) {

@@ -54,6 +54,7 @@ void log_misses(const std::vector<CueMiss>& misses, const Rig& rig) {
 void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& loop,
               bool& needs_stored_log) {
   FileDisk disk(node.data_directory, node.marker_path, loop.make_waker());
+  disk.set_cluster_id(config.cluster_id);
   // With its marker, the sink can fetch the log from the other nodes.
   if (!std::exchange(needs_stored_log, false) && disk.read_marker())
     disk.set_read_timeout(kLogReadTimeout);

@@ -72,6 +72,7 @@ void run_voter(const ClusterConfig& config, const NodeConfig& node, EventLoop& l
   const auto cores = list_allowed_cores();
   if (const auto core = find_disk_core(config)) set_thread_cores(std::array{*core});
   FileDisk disk(node.data_directory, node.marker_path, loop.make_waker());
+  disk.set_cluster_id(config.cluster_id);
   set_thread_cores(cores);
   // Moving the voter to another host and back rewrites the cluster file while it is stopped here.
   if (has_changed_since_log_write(config.directory / kClusterFileName, node.data_directory))

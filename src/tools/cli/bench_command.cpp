@@ -212,7 +212,7 @@ void add_bench_command(CLI::App& program) {
   add_count_option(command, "--show-cues", benchmark.show_cue_count,
                    "Length of the sheet in show_load", kMaxCueCount);
   add_count_option(command, "--history-cues", benchmark.history_cue_count,
-                   "Length of the history in standby_catch_up", kMaxCueCount);
+                   "Length of the history in standby_catch_up and history_restart", kMaxCueCount);
   command
       .add_option("--media-bytes", benchmark.media_bytes,
                   "Media size in full_show, media_recovery, media_refill and large_manifest")

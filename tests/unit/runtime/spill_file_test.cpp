@@ -40,7 +40,6 @@ TEST_F(SpillFileTest, ReadsAndPrefetchesAnEvictedPage) {
   while (!file.prefetch_page(number)) std::this_thread::sleep_for(1ms);
   write_at(reopen_file(), 0, "lost");
   EXPECT_EQ(file.read_page(number).get_view(), "page");
-  EXPECT_TRUE(std::filesystem::is_empty(directory.get_path()));
 }
 
 TEST_F(SpillFileTest, DetectsADamagedPage) {

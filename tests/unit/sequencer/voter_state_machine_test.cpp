@@ -32,7 +32,8 @@ TEST_F(SpillingStateMachineTest, SpilledRequestsKeepTheirReplies) {
   EXPECT_EQ(find_reply("new"), std::nullopt);
   EXPECT_EQ(page_store.blocking_read_count, 0);
   EXPECT_EQ(std::pair(find_reply("refused"), find_reply("cue")), expected);
-  EXPECT_EQ(page_store.blocking_read_count, 1);
+  // A page of the index for each id, and the page with both records.
+  EXPECT_EQ(page_store.blocking_read_count, 3);
   const auto& record = state_machine.get_requests().read_record(1);
   EXPECT_EQ(std::tuple(record.fingerprint, record.decision_index, record.is_cue),
             std::tuple(compute_fingerprint(cue.request), LogIndex(3), true));
@@ -52,7 +53,8 @@ TEST_F(SpillingStateMachineTest, DistinguishesIdsWithTheSameShardAndTag) {
   append_operation(make_stamped_cue(first_id, 11));
   append_decided_cues();
   EXPECT_EQ(find_reply(second_id), std::nullopt);
-  ASSERT_EQ(page_store.blocking_read_count, 1);
+  // A page of the index, and that of the other record.
+  ASSERT_EQ(page_store.blocking_read_count, 2);
 
   append_operation(make_stamped_cue(second_id, 12));
   append_decided_cues();

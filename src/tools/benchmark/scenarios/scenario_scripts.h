@@ -68,7 +68,12 @@ struct PairFault {
 // show_scenario.cpp
 [[nodiscard]] BenchmarkResult run_show_load(Benchmark& benchmark);
 
+// restart_scenario.cpp
+[[nodiscard]] BenchmarkResult run_history_restart(Benchmark& benchmark);
+
 // standby_scenarios.cpp
+/// Sends unrecorded cues until `cue_count` are acknowledged.
+void load_cue_history(Benchmark& benchmark, std::size_t cue_count);
 [[nodiscard]] BenchmarkResult run_standby_catch_up(Benchmark& benchmark);
 [[nodiscard]] BenchmarkResult run_standby_restart_all(Benchmark& benchmark);
 [[nodiscard]] BenchmarkResult run_heartbeat_flood(Benchmark& benchmark);

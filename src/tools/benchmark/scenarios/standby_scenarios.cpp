@@ -12,7 +12,9 @@ namespace {
 constexpr std::size_t kHistoryArrayLength = 200;
 constexpr std::size_t kHistoryArraysPerRound = 25;
 
-void load_history(Benchmark& benchmark, std::size_t cue_count) {
+}  // namespace
+
+void load_cue_history(Benchmark& benchmark, std::size_t cue_count) {
   benchmark.get_progress().print_event(fmt::format("Loading a history of {} cues", cue_count));
   for (auto remaining = cue_count; remaining > 0;) {
     const auto array_length = std::min(remaining, kHistoryArrayLength);
@@ -29,14 +31,12 @@ void load_history(Benchmark& benchmark, std::size_t cue_count) {
   }
 }
 
-}  // namespace
-
 BenchmarkResult run_standby_catch_up(Benchmark& benchmark) {
   auto& cluster = benchmark.get_cluster();
   constexpr std::int64_t kKibibyte = 1024;
   const auto cue_count = static_cast<std::int64_t>(benchmark.get_options().history_cue_count);
   const auto initial_rss_kb = read_mean_voter_rss_kb(cluster);
-  load_history(benchmark, cue_count);
+  load_cue_history(benchmark, cue_count);
   const auto rss_kb = read_mean_voter_rss_kb(cluster);
   benchmark.reconnect_consoles();
 

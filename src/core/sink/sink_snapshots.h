@@ -1,0 +1,22 @@
+#pragma once
+
+#include "sink/sink_store.h"
+#include "timeline/snapshot_builder.h"
+
+namespace cuelock {
+
+/// The playback state in the sink's stored snapshot, if that matches its stored log.
+[[nodiscard]] std::optional<SnapshotBuilder::Image> load_sink_snapshot(NodeContext& context,
+                                                                       SinkStore& store);
+
+/// Stores the sink's playback state one interval after copying it. A restarted sink thus executes
+/// at least as many recent cues as after a replay, and can report those that it has missed.
+class SinkSnapshotWriter {
+ public:
+  void poll(const SnapshotBuilder& builder, SinkStore& store);
+
+ private:
+  std::shared_ptr<const SnapshotBuilder::Image> previous_image_;
+};
+
+}  // namespace cuelock
