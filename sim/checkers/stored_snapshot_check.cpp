@@ -3,6 +3,7 @@
 #include "sim/environment/observer.h"
 #include "storage/memory_page_store.h"
 #include "voter/voter_snapshot.h"
+#include "wire/state_codec.h"
 
 namespace cuelock::sim {
 namespace {
@@ -22,15 +23,25 @@ auto describe_record(const VoterStateMachine& state_machine, const StampedReques
 
 }  // namespace
 
-void check_restored_voter(const Rig& rig, const SegmentReader& segments, const Log& log,
-                          const VoterStateMachine& restored) {
-  // The voter may have discarded the last record, which can replace entries.
+void check_restored_node(const NodeContext& node_context, const SegmentReader& segments,
+                         const Log& log, const SnapshotBuilder& restored) {
+  // A voter may have discarded the last record, which can replace entries.
   const auto stored_log = load_log(segments).value().log;
   for (LogIndex index(1); index <= log.get_last_index(); ++index) {
     if (stored_log.contains(log.get_position(index)) &&
         stored_log.get_entry(index).payload != log.get_entry(index).payload)
       throw Violation("a stored snapshot has changed entry {}", index.value);
   }
+  NodeContext context{node_context.rig, node_context.id};
+  SnapshotBuilder replayed(context, log);
+  const auto last = restored.get_read_position().index;
+  while (replayed.fold_batch(last + context.rig.snapshot_interval, last)) {
+  }
+  if (encode_state(restored.copy_image()) != encode_state(replayed.copy_image()))
+    throw Violation("the playback state from a stored snapshot differs from that of a replay");
+}
+
+void check_restored_voter(const Rig& rig, const Log& log, const VoterStateMachine& restored) {
   NodeContext context{rig};
   MemoryPageStore page_store;
   const VoterStateMachine replayed(context, log, page_store);

@@ -64,17 +64,24 @@ void Host::start_process() {
 
 void Host::create_node() {
   auto& context = process_->context;
+  const auto has_loaded_snapshot = [&] {
+    return std::ranges::count(context.events, "stored_snapshot_loaded") > 0;
+  };
   switch (rig_.get_role(id_)) {
     case Role::kVoter: {
       auto voter = std::make_unique<Voter>(context, disk_);
-      if (std::ranges::count(context.events, "stored_snapshot_loaded") > 0)
-        check_restored_voter(rig_, disk_.read_log(), voter->get_log(), voter->get_state_machine());
+      if (has_loaded_snapshot()) {
+        check_restored_node(context, disk_.read_log(), voter->get_log(), voter->get_snapshots());
+        check_restored_voter(rig_, voter->get_log(), voter->get_state_machine());
+      }
       process_->voter = voter.get();
       process_->node = std::move(voter);
       break;
     }
     case Role::kSink: {
       auto sink = std::make_unique<Sink>(context, disk_, static_cast<TickRecorder&>(*this));
+      if (const auto& feed = sink->get_feed(); has_loaded_snapshot())
+        check_restored_node(context, disk_.read_log(), feed.get_log(), feed.get_snapshots());
       process_->sink = sink.get();
       process_->node = std::move(sink);
       break;

@@ -26,6 +26,7 @@ class Sink final : public Node {
   /// Starts storing released entries, as each tick does. Returns whether work remains.
   bool store_released();
   [[nodiscard]] ClusterStatus get_status() const;
+  [[nodiscard]] const FeedFollower& get_feed() const { return log_.feed; }
   /// Zero on the source of the show time; unset without that time.
   [[nodiscard]] std::optional<Duration> get_clock_error() const {
     return clock_.is_running() ? std::optional(clock_.get_error()) : std::nullopt;

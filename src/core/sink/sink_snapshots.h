@@ -5,6 +5,13 @@
 
 namespace cuelock {
 
+struct SinkImage {
+  SnapshotBuilder::Image playback;
+  std::optional<std::uint64_t> last_entry_hash;
+
+  CUELOCK_STATE_FIELDS(playback, last_entry_hash)
+};
+
 /// The playback state in the sink's stored snapshot, if that matches its stored log.
 [[nodiscard]] std::optional<SnapshotBuilder::Image> load_sink_snapshot(NodeContext& context,
                                                                        SinkStore& store);
@@ -16,7 +23,7 @@ class SinkSnapshotWriter {
   void poll(const SnapshotBuilder& builder, SinkStore& store);
 
  private:
-  std::shared_ptr<const SnapshotBuilder::Image> previous_image_;
+  std::shared_ptr<const SinkImage> previous_image_;
 };
 
 }  // namespace cuelock

@@ -16,6 +16,11 @@ struct LogPrefix {
 
 }  // namespace
 
+std::optional<std::uint64_t> hash_log_entry(const Log& log, LogPosition position) {
+  if (position.index == LogIndex() || !log.contains(position)) return std::nullopt;
+  return hash_bytes(log.get_entry(position.index).payload.get_view());
+}
+
 PageStore::SnapshotEncoder make_snapshot_encoder(const NodeContext& context, const Log& log,
                                                  const SegmentStart& start,
                                                  PageStore::SnapshotEncoder encode_node_state) {

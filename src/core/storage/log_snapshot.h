@@ -8,6 +8,10 @@
 
 namespace cuelock {
 
+/// The hash of the entry at `position`, if `log` has one. A position alone does not identify a
+/// history: terms repeat after every log of a cluster has been deleted or restored.
+[[nodiscard]] std::optional<std::uint64_t> hash_log_entry(const Log& log, LogPosition position);
+
 /// Copies what it needs of `log`, which must contain `start.last_position`. The result adds that to
 /// the snapshot from `encode_node_state`.
 [[nodiscard]] PageStore::SnapshotEncoder make_snapshot_encoder(

@@ -222,7 +222,7 @@ void Voter::store_snapshot() {
   if (!store_.check_snapshot_due(
           std::min(state_machine_.get_image_index(), snapshots_.get_read_position().index)))
     return;
-  store_.start_snapshot_write(make_voter_snapshot_encoder(state_machine_, snapshots_));
+  store_.start_snapshot_write(make_voter_snapshot_encoder(state_machine_, snapshots_, log_));
 }
 
 void Voter::advance_snapshot() {

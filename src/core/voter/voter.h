@@ -57,6 +57,7 @@ class Voter final : public Node {
   [[nodiscard]] const Raft& get_raft() const { return raft_; }
   [[nodiscard]] const Log& get_log() const { return log_; }
   [[nodiscard]] const VoterStateMachine& get_state_machine() const { return state_machine_; }
+  [[nodiscard]] const SnapshotBuilder& get_snapshots() const { return snapshots_; }
   [[nodiscard]] LogIndex get_last_index() const { return log_.get_last_index(); }
   [[nodiscard]] std::optional<Duration> get_clock_error() const { return clock_.get_error(); }
   [[nodiscard]] std::optional<ShowTime> get_show_time(LocalTime time) const {

@@ -18,7 +18,7 @@ struct VoterImages {
 
 /// Only copies the two states. The result encodes them.
 [[nodiscard]] PageStore::SnapshotEncoder make_voter_snapshot_encoder(
-    const VoterStateMachine& state_machine, const SnapshotBuilder& playback);
+    const VoterStateMachine& state_machine, const SnapshotBuilder& playback, const Log& log);
 
 /// Empty if `state_bytes` is unset or malformed, or depends on an entry that `log` lacks.
 [[nodiscard]] VoterImages load_voter_snapshot(NodeContext& context,

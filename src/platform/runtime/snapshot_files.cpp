@@ -3,11 +3,13 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <future>
 
 #include "base/hash.h"
+#include "storage/log_format.h"
 #include "system/files.h"
 #include "system/system_call.h"
 
@@ -19,6 +21,18 @@ std::string identify_build() {
   struct stat status{};
   check_system_call(::stat("/proc/self/exe", &status), "cannot identify the program file");
   return fmt::format("{} {}.{} ", status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+}
+
+/// After a replay the whole file is dirty. A sync of the cue log then waits for at most one step.
+void sync_in_steps(const FileDescriptor& file) {
+  constexpr off_t kStepBytes = 1U << 20U;
+  const auto file_bytes = check_system_call(::lseek(file.get(), 0, SEEK_END), "lseek");
+  for (off_t offset = 0; offset < file_bytes; offset += kStepBytes) {
+    // The hashes of the pages detect a failed write.
+    ::sync_file_range(file.get(), offset, kStepBytes,
+                      SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+  }
+  check_system_call(::fdatasync(file.get()), "fdatasync");
 }
 
 }  // namespace
@@ -60,8 +74,11 @@ std::optional<SnapshotFiles::LoadedSnapshot> SnapshotFiles::read_snapshot(
     auto ranges = loaded.content.page_ranges;
     std::ranges::sort(ranges, {}, &PageRange::offset);
     std::string page;
+    std::uint64_t unreported_bytes = 0;
     for (const auto& range : ranges) {
       read_page(loaded.spill_file, range, page);
+      if ((unreported_bytes += range.byte_count) < kDefaultSegmentBytes) continue;
+      unreported_bytes = 0;
       report_progress();
     }
     return loaded;
@@ -83,8 +100,8 @@ std::optional<SnapshotFiles::LoadedSnapshot> SnapshotFiles::load_snapshot(
   std::thread(std::move(task)).detach();
   while (result.wait_for(*timeout) != std::future_status::ready) {
     if (has_progress->exchange(false)) continue;
-    spdlog::warn("ignoring {}: a read took more than {} ms", snapshot_path_.string(),
-                 *timeout / 1ms);
+    spdlog::warn("ignoring {}: reading up to {} bytes took more than {} ms",
+                 snapshot_path_.string(), kDefaultSegmentBytes, *timeout / 1ms);
     return std::nullopt;
   }
   return result.get();
@@ -93,8 +110,7 @@ std::optional<SnapshotFiles::LoadedSnapshot> SnapshotFiles::load_snapshot(
 void SnapshotFiles::write_snapshot(SnapshotFile content) const {
   content.owner = owner_;
   try {
-    if (!content.page_ranges.empty())
-      check_system_call(::fdatasync(open_spill_file().get()), "fdatasync");
+    if (!content.page_ranges.empty()) sync_in_steps(open_spill_file());
     remove_temporary_files();
     write_file(snapshot_path_, encode_snapshot_file(content), kPrivateFileMode);
   } catch (const std::system_error& error) {

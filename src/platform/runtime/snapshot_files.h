@@ -23,7 +23,7 @@ class SnapshotFiles {
   void set_cluster_id(std::string_view cluster_id) { owner_ += cluster_id; }
 
   /// Verifies the snapshot and each of its pages, and logs why it ignores one that exists. Gives up
-  /// if it makes no progress for `timeout`.
+  /// if as many bytes as a segment of the cue log has take longer than `timeout`.
   [[nodiscard]] std::optional<LoadedSnapshot> load_snapshot(std::optional<Duration> timeout) const;
   /// Syncs the pages, then replaces the snapshot atomically. Logs a failure.
   void write_snapshot(SnapshotFile content) const;

@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "base/hash.h"
 #include "runtime/scheduling.h"
 #include "system/clock.h"
@@ -30,11 +33,20 @@ void SpillFile::evict_pages(LocalTime now) {
   });
 }
 
+std::uint64_t SpillFile::allocate_range(std::uint64_t byte_count) {
+  const auto range = free_ranges_.lower_bound(byte_count);
+  if (range == free_ranges_.end()) return std::exchange(file_bytes_, file_bytes_ + byte_count);
+  const auto [free_bytes, offset] = *range;
+  free_ranges_.erase(range);
+  if (free_bytes > byte_count) free_ranges_.emplace(free_bytes - byte_count, offset + byte_count);
+  return offset;
+}
+
 PageStore::PageNumber SpillFile::store_page(std::string bytes) {
   evict_pages(read_monotonic_clock());
   const auto number = ranges_.size();
-  const auto range = ranges_.emplace_back(PageRange{file_bytes_, bytes.size(), hash_bytes(bytes)});
-  file_bytes_ += bytes.size();
+  const auto range = ranges_.emplace_back(
+      PageRange{allocate_range(bytes.size()), bytes.size(), hash_bytes(bytes)});
   auto& page = resident_[number];
   page.bytes = SharedBytes(std::move(bytes));
   page.loaded = true;
@@ -101,8 +113,12 @@ std::optional<StoredSnapshot> SpillFile::load_snapshot() {
   for (std::size_t index = 0; index < page_ranges.size(); ++index) {
     const auto number = snapshot.page_numbers[index];
     ranges_.resize(std::max(ranges_.size(), number + 1));
-    const auto& range = ranges_[number] = page_ranges[index];
-    file_bytes_ = std::max(file_bytes_, range.offset + range.byte_count);
+    ranges_[number] = page_ranges[index];
+  }
+  std::ranges::sort(page_ranges, {}, &PageRange::offset);
+  for (const auto& range : page_ranges) {
+    if (range.offset > file_bytes_) free_ranges_.emplace(range.offset - file_bytes_, file_bytes_);
+    file_bytes_ = range.offset + range.byte_count;
   }
   written_ranges_ = ranges_;
   return std::move(snapshot);
@@ -110,6 +126,7 @@ std::optional<StoredSnapshot> SpillFile::load_snapshot() {
 
 void SpillFile::discard_snapshot() {
   ranges_.clear();
+  free_ranges_.clear();
   file_bytes_ = 0;
   worker_.post_task([this] {
     written_ranges_.clear();

@@ -22,7 +22,7 @@ class SpillFile final : public PageStore {
   bool prefetch_page(PageNumber number) override;
   [[nodiscard]] SharedBytes read_page(PageNumber number) override;
 
-  /// These two must precede `load_snapshot`. It gives up if one read takes longer than `timeout`.
+  /// These two must precede `load_snapshot`. See SnapshotFiles::load_snapshot for `timeout`.
   void set_cluster_id(std::string_view cluster_id) { files_.set_cluster_id(cluster_id); }
   void set_read_timeout(Duration timeout) { read_timeout_ = timeout; }
   [[nodiscard]] std::optional<StoredSnapshot> load_snapshot() override;
@@ -43,6 +43,8 @@ class SpillFile final : public PageStore {
     LocalTime expiry = kDistantPast;
   };
 
+  /// Returns the offset.
+  [[nodiscard]] std::uint64_t allocate_range(std::uint64_t byte_count);
   void evict_pages(LocalTime now);
   void write_range(PageNumber number, const PageRange& range, ResidentPage& page);
   void load_range(const PageRange& range, ResidentPage& page) const;
@@ -54,6 +56,8 @@ class SpillFile final : public PageStore {
   std::optional<Duration> read_timeout_;
   std::deque<PageRange> ranges_;
   std::uint64_t file_bytes_ = 0;
+  /// The offsets, by size, of the ranges between the pages of the loaded snapshot.
+  std::multimap<std::uint64_t, std::uint64_t> free_ranges_;
   std::map<PageNumber, ResidentPage> resident_;
   LocalTime eviction_time_ = kDistantPast;
 

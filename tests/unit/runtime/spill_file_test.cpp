@@ -25,11 +25,7 @@ struct SpillFileTest : testing::Test {
   }
 
   [[nodiscard]] FileDescriptor reopen_file() const {
-    for (const auto& link : std::filesystem::directory_iterator("/proc/self/fd")) {
-      if (std::filesystem::read_symlink(link).parent_path() == directory.get_path())
-        return open_file(link, O_WRONLY);
-    }
-    return {};
+    return open_file(directory.get_path() / "spill", O_WRONLY);
   }
 };
 
@@ -40,6 +36,9 @@ TEST_F(SpillFileTest, ReadsAndPrefetchesAnEvictedPage) {
   while (!file.prefetch_page(number)) std::this_thread::sleep_for(1ms);
   write_at(reopen_file(), 0, "lost");
   EXPECT_EQ(file.read_page(number).get_view(), "page");
+  EXPECT_THAT(std::vector<std::filesystem::path>(
+                  std::filesystem::directory_iterator(directory.get_path()), {}),
+              testing::ElementsAre(directory.get_path() / "spill"));
 }
 
 TEST_F(SpillFileTest, DetectsADamagedPage) {

@@ -49,6 +49,18 @@ TEST_F(SnapshotFilesTest, KeepsItsPagesThroughRestarts) {
   EXPECT_EQ(file->read_page(number).get_view(), "later");
 }
 
+TEST_F(SnapshotFilesTest, RestartsReuseTheSpaceOfUnreferencedPages) {
+  const std::string page(1000, 'x');
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_EQ(restart_process(), "first");
+    std::ignore = file->store_page(page);
+    write_snapshot("first", {1, file->store_page(page)});
+  }
+  ASSERT_EQ(restart_process(), "first");
+  EXPECT_EQ(file->read_page(1).get_view(), "page");
+  EXPECT_LT(std::filesystem::file_size(directory.get_path() / "spill"), 5 * page.size());
+}
+
 TEST_F(SnapshotFilesTest, RemovesTheSnapshotOfAnotherCluster) {
   EXPECT_EQ(restart_process("other"), std::nullopt);
   file.reset();

@@ -11,7 +11,7 @@ struct VoterSnapshotTest : StateMachineFixture {
     append_operation(make_stamped_cue("undecided", 10));
     while (state_machine.get_image_index() == LogIndex()) append_operation(TermStart{});
     append_operation(Outcome{LogIndex(1)});
-    state_bytes = make_voter_snapshot_encoder(state_machine, {context, log})().state_bytes;
+    state_bytes = make_voter_snapshot_encoder(state_machine, {context, log}, log)().state_bytes;
   }
 
   void replace_entries_after(LogIndex last) {
@@ -36,6 +36,14 @@ TEST_F(VoterSnapshotTest, HasNoDecisionOfALaterEntry) {
 TEST_F(VoterSnapshotTest, IsIgnoredIfItCoversAReplacedEntry) {
   replace_entries_after(state_machine.get_image_index() - 1);
   EXPECT_FALSE(load_voter_snapshot(context, state_bytes, log).state_machine.has_value());
+}
+
+TEST_F(VoterSnapshotTest, IsIgnoredInAnotherHistoryWithTheSameTerms) {
+  Log other_log;
+  while (other_log.get_last_index() < log.get_last_index())
+    other_log.append_entry(encode_entry(term, make_stamped_cue("other", 10)));
+  ASSERT_TRUE(other_log.contains(log.get_last_position()));
+  EXPECT_FALSE(load_voter_snapshot(context, state_bytes, other_log).state_machine.has_value());
 }
 
 TEST_F(VoterSnapshotTest, IsIgnoredIfItIsTruncated) {

@@ -3,7 +3,7 @@
 namespace cuelock::sim {
 namespace {
 
-/// The parameter is the number of sinks. Host::create_node compares each restored voter with a
+/// The parameter is the number of sinks. Host::create_node compares each restored node with a
 /// replay of its log.
 class StoredSnapshotTest : public ShowScenario, public testing::WithParamInterface<std::size_t> {
  protected:
@@ -99,6 +99,21 @@ TEST_P(StoredSnapshotTest, SnapshotThatIsNewerThanTheLogIsIgnored) {
   get_disk(sink_).replace_content({});
   EXPECT_EQ(start_stateful_nodes(), stateful_nodes_.size() - 2);
   EXPECT_EQ(events_.counts["stored_snapshot_ignored"], 2);
+  expect_previous_answers();
+}
+
+TEST_P(StoredSnapshotTest, SinkStoresNoStateFromAPlayersProjection) {
+  EXPECT_THAT(send_request(make_scheduled_cue(6000)), is_acknowledged());
+  send_cues(50);
+  cut_links({sink_}, exclude_nodes(stateful_nodes_, {sink_}), 500ms);
+  kill_nodes({sink_});
+  get_disk(sink_).replace_content({});
+  start_nodes({sink_});
+  advance_time(3s);
+  ASSERT_GT(events_.counts["log_backfilled"], 0);
+  send_cues(300);
+  kill_nodes(stateful_nodes_);
+  EXPECT_EQ(start_stateful_nodes(), stateful_nodes_.size() - 1);
   expect_previous_answers();
 }
 
