@@ -224,8 +224,7 @@ std::string format_message(const SinkProbe& /*probe*/) {
 }
 
 std::string format_message(const SinkObservation& observation) {
-  return fmt::format("SinkObservation silent={:b} steady={:b}", observation.silent_sinks,
-                     observation.steady_sinks);
+  return fmt::format("SinkObservation silent={:b}", observation.silent_sinks);
 }
 
 std::string format_command(const MediaSwitch& media) {

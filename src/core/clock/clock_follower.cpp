@@ -135,7 +135,9 @@ void ClockFollower::receive_reply(const Origin& origin, const ClockReply& reply)
   if (same_era && is_current_source) {
     if (reply.source.incarnation != source_.incarnation) {
       estimate_->change_source(sample);
-      settling_sample_count_ = 0;
+      // The time of a pair is continuous, and the probes of all players would load its new round.
+      if (!context_.rig.has_sink_pairs() || !context_.rig.is_player(context_.id))
+        settling_sample_count_ = 0;
     }
     source_ = reply.source;
   }

@@ -47,8 +47,8 @@ struct MemberMarker {
   bool operator==(const MemberMarker&) const = default;
 };
 
-/// Sink to sink, both directly and through a voter. It is a hold, a proposal, a latch or a close,
-/// depending on the sender's role.
+/// Sink to sink, directly and sometimes also through a voter. It is a hold, a proposal, a latch or
+/// a close, depending on the sender's role.
 struct MemberUpdate {
   NodeId sender;
   NodeId receiver;
@@ -60,6 +60,10 @@ struct MemberUpdate {
   LogIndex permitted_index;
   /// A receiver that knows more answers.
   bool is_repeat = false;
+  /// Counts the sender's updates to `receiver`, which thereby notices a loss.
+  std::int64_t sequence = 0;
+  /// The sender has recently missed a direct update from `receiver`.
+  bool requests_relay = false;
 };
 
 /// What the leader needs to open a round.
@@ -89,10 +93,8 @@ struct SinkProbe {
 
 /// From a voter that probes the sinks to the other voters. Bit i denotes the sink with index i.
 struct SinkObservation {
-  /// Their answers are overdue.
+  /// Their answers are overdue, or have repeatedly been so.
   std::uint64_t silent_sinks = 0;
-  /// They have answered in time for a while.
-  std::uint64_t steady_sinks = 0;
 
   bool operator==(const SinkObservation&) const = default;
 };

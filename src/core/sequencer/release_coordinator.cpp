@@ -13,7 +13,7 @@ constexpr Duration kMinReportDelay = 1ms;
 /// Exceeds the longest backoff of a Reschedule.
 constexpr Duration kMaxLogLead = 2s;
 /// How long a silent member may stay while no cutoff is due, and a new one may wait for a pause.
-constexpr Duration kMaxExclusionDelay = 20ms;
+constexpr Duration kMaxExclusionDelay = 150ms;
 constexpr Duration kMaxAdmissionDelay = 50ms;
 
 }  // namespace
@@ -157,7 +157,8 @@ const SinkRound& ReleaseCoordinator::get_last_sink_round() const {
 RoundInputs ReleaseCoordinator::get_round_inputs(const SinkEvidence& evidence) const {
   const auto& state = state_machine_.get_state();
   return {context_.rig, context_.now, get_last_sink_round(),    request_.round,
-          reports_,     evidence,     state.hosts.get_latest(), state.out_of_service};
+          reports_,     evidence,     state.hosts.get_latest(), state.out_of_service,
+          context_.id};
 }
 
 LocalTime ReleaseCoordinator::find_next_cutoff(const RoundInputs& inputs) const {
@@ -188,7 +189,7 @@ bool ReleaseCoordinator::is_round_change_due(const RoundInputs& inputs) {
              find_next_cutoff(inputs) > context_.now + context_.rig.frame_rate.get_period();
     case RoundChange::kSuspicion:
       // The same silence has probably ended the previous round, so cues are late already.
-      return context_.now - reschedule_time_ < kMaxExclusionDelay ||
+      return miss_count_ > 0 ||
              context_.check_deadline(
                  std::min(round_change_time_ + kMaxExclusionDelay, find_next_cutoff(inputs)));
     case RoundChange::kClosed:
@@ -306,7 +307,6 @@ void ReleaseCoordinator::open_sole_round(const ReleaseReport& report) {
 
 void ReleaseCoordinator::append_reschedule(Reschedule reschedule) {
   if (!reschedule.refused_entries.empty()) context_.record_event("reschedule_refused_requests");
-  reschedule_time_ = context_.now;
   request_.reschedule_index = append_operation(store_, state_machine_, std::move(reschedule));
 }
 

@@ -85,7 +85,6 @@ class ReleaseCoordinator {
   int miss_count_ = 0;
   RoundChange round_change_ = RoundChange::kNone;
   LocalTime round_change_time_;
-  LocalTime reschedule_time_ = kDistantPast;
 
   std::int64_t report_sequence_ = 0;
   ShowTime sink_clock_era_;

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMaxSinkReportAge = 100ms;
 /// A member that reports for this long that it cannot hold is excluded.
 constexpr Duration kMaxHoldOutage = 10ms;
+/// How long a rig in which no node has the show time waits for a member.
+constexpr Duration kColdStartTimeout = 3s;
 /// As for an optional surface without players. The exclusion of a last member ends its picture.
 constexpr Duration kMaxLastMemberOutage = 100ms;
 
@@ -18,6 +20,10 @@ const MemberReport& get_member_report(NodeId sink, const RoundInputs& inputs) {
 
 bool is_suspect(NodeId sink, const RoundInputs& inputs) {
   return has_sink(inputs.rig, inputs.evidence.verdict.silent_sinks, sink);
+}
+
+bool is_steady(NodeId sink, const RoundInputs& inputs) {
+  return !is_suspect(sink, inputs) && !has_sink(inputs.rig, inputs.evidence.unsteady_sinks, sink);
 }
 
 bool is_answering(NodeId sink, const RoundInputs& inputs) {
@@ -30,10 +36,24 @@ bool has_current_report(NodeId sink, const RoundInputs& inputs) {
   return inputs.reports.get_row(sink).report.round == inputs.request_round;
 }
 
-/// The member has lost its marker, or the operator has declared it off air.
+bool needs_era(const RoundInputs& inputs) {
+  if (inputs.previous.era == LogPosition()) return true;
+  auto sinks = inputs.rig.list_sinks();
+  std::erase_if(sinks, [&](NodeId sink) { return !is_answering(sink, inputs); });
+  return !sinks.empty() && std::ranges::all_of(sinks, [&](NodeId sink) {
+    return get_member_report(sink, inputs).needs_era;
+  });
+}
+
+/// The member has lost its marker, or is declared off air: by the operator, or by its absence from
+/// a cold start. The new era is muted and fences it, should it be presenting behind a partition.
 bool is_lost(const SinkMember& member, const RoundInputs& inputs) {
   if (inputs.hosts.is_replaced(member.sink, member.id)) return true;
-  if (inputs.evidence.is_forced && is_suspect(member.sink, inputs)) return true;
+  const auto& row = inputs.reports.get_row(member.sink);
+  if (is_suspect(member.sink, inputs) &&
+      (inputs.evidence.is_forced ||
+       (inputs.now - std::max(row.time, row.hold_time) > kColdStartTimeout && needs_era(inputs))))
+    return true;
   return has_current_report(member.sink, inputs) &&
          get_member_report(member.sink, inputs).id != member.id;
 }
@@ -58,15 +78,6 @@ const ReleaseReport* find_sealed_report(NodeId sink, const RoundInputs& inputs) 
                              ? report.is_sealed
                              : report.round < position && report.promised_round >= position;
   return report.id == member->id && is_sealed ? &row.report : nullptr;
-}
-
-bool needs_era(const RoundInputs& inputs) {
-  if (inputs.previous.era == LogPosition()) return true;
-  auto sinks = inputs.rig.list_sinks();
-  std::erase_if(sinks, [&](NodeId sink) { return !is_answering(sink, inputs); });
-  return !sinks.empty() && std::ranges::all_of(sinks, [&](NodeId sink) {
-    return get_member_report(sink, inputs).needs_era;
-  });
 }
 
 bool can_stay(const SinkMember& member, bool starts_era, const RoundInputs& inputs) {
@@ -111,22 +122,23 @@ void plan_pair(std::size_t pair, SinkRound& round, const RoundInputs& inputs) {
   auto& epoch = round.epochs[pair];
   if (members.size() < previous_count) epoch = round.position;
   // A newcomer has no picture yet, so it must not be the first to assert the epoch.
-  const bool is_empty = members.empty();
-  const bool may_join =
-      is_empty || (epoch != round.position && !is_suspect(members.front().sink, inputs) &&
-                   get_member_report(members.front().sink, inputs).asserted_epoch == epoch);
+  // A silent sole member is replaced in two rounds, so that its partner has a picture by then.
+  const bool may_join = members.empty() ||
+                        (epoch != round.position &&
+                         (is_suspect(members.front().sink, inputs) ||
+                          get_member_report(members.front().sink, inputs).asserted_epoch == epoch));
   for (const auto sink : sinks) {
     const auto& report = get_member_report(sink, inputs);
-    const bool is_steady = has_sink(inputs.rig, inputs.evidence.verdict.steady_sinks, sink);
     if (may_join && std::ranges::count(members, sink, &SinkMember::sink) == 0 &&
-        is_answering(sink, inputs) && (starts_era || report.can_hold) && (is_empty || is_steady))
+        is_answering(sink, inputs) && (starts_era || report.can_hold))
       members.push_back({sink, report.id, round.position});
   }
   std::ranges::sort(members, {}, &SinkMember::sink);
   std::ranges::copy(members, std::back_inserter(round.members));
 }
 
-/// A role stays with its sink if it can. The two are in different racks and pairs if possible.
+/// A role stays with its sink while that is steady. If possible, the two are in different racks and
+/// pairs, and the witness is not in the leader's rack.
 void assign_roles(SinkRound& round, const RoundInputs& inputs) {
   const auto& rig = inputs.rig;
   const auto& previous = inputs.previous;
@@ -143,12 +155,13 @@ void assign_roles(SinkRound& round, const RoundInputs& inputs) {
     return round.find_member(sink)->joined_round != round.position;
   };
   round.arbiter = find_best([&](NodeId sink) {
-    return std::tuple(stays(sink) && sink == previous.arbiter,
-                      stays(sink) && sink == previous.witness);
+    return std::tuple(stays(sink), is_steady(sink, inputs), sink == previous.arbiter,
+                      sink == previous.witness);
   });
   round.witness = find_best([&](NodeId sink) {
     return std::tuple(sink != round.arbiter, rig.get_rack(sink) != rig.get_rack(round.arbiter),
-                      rig.get_pair(sink) != rig.get_pair(round.arbiter), sink == previous.witness);
+                      rig.get_pair(sink) != rig.get_pair(round.arbiter), is_steady(sink, inputs),
+                      rig.get_rack(sink) != rig.get_rack(inputs.leader), sink == previous.witness);
   });
 }
 
@@ -225,10 +238,19 @@ RoundChange find_round_change(const RoundInputs& inputs) {
                               (arbiter.round != previous.position || !arbiter.has_started_era);
   if (round.era == position && !is_era_pending) return RoundChange::kRequired;
 
-  auto change = round.members == previous.members ? RoundChange::kNone : RoundChange::kAdmission;
+  const auto is_joining = [&](NodeId sink) {
+    return round.find_member(sink) != nullptr && previous.find_member(sink) == nullptr;
+  };
+  auto change = round.members == previous.members && round.witness == previous.witness
+                    ? RoundChange::kNone
+                    : RoundChange::kAdmission;
   for (const auto& member : previous.members) {
     if (find_sealed_report(member.sink, inputs) != nullptr) return RoundChange::kRequired;
-    if (std::ranges::count(round.members, member) > 0) continue;
+    if (std::ranges::count(round.members, member) > 0) {
+      if (is_suspect(member.sink, inputs) && is_joining(inputs.rig.get_partner_sink(member.sink)))
+        return RoundChange::kRequired;
+      continue;
+    }
     if (!is_suspect(member.sink, inputs)) return RoundChange::kRequired;
     change = RoundChange::kSuspicion;
   }

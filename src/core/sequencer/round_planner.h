@@ -13,6 +13,7 @@ struct SinkEvidence {
   SinkObservation verdict;
   /// The operator has forced recovery, and thereby declared the silent sinks off air.
   bool is_forced = false;
+  std::uint64_t unsteady_sinks = 0;
 };
 
 struct RoundInputs {
@@ -26,6 +27,7 @@ struct RoundInputs {
   SinkEvidence evidence;
   const HostTable& hosts;
   SurfaceSet out_of_service;
+  NodeId leader;
 };
 
 /// What the sealed sinks have said about the previous round.
@@ -38,7 +40,7 @@ struct SealResult {
 /// Why `previous` should end. The last one that applies counts.
 enum class RoundChange : std::uint8_t {
   kNone,
-  kAdmission,
+  kAdmission,  ///< Or a better witness.
   kSuspicion,  ///< A member is silent, and may yet answer.
   kRequired,
   kClosed,  ///< By its arbiter.

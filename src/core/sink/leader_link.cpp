@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kRouteTimeout = 50ms;
 constexpr Duration kLeaderTimeout = 200ms;
+/// Under load, the answers to requests then carry most of the progress.
+constexpr Duration kMinProgressInterval = 3ms;
 
 }  // namespace
 
@@ -23,9 +25,19 @@ void LeaderLink::receive_request(NodeId sender, const ReleaseRequest& request) {
   request_time_ = context_.now;
 }
 
+bool LeaderLink::can_postpone(ReleaseReport report) {
+  // The arbiter's reports tell the leader whether a cutoff was met.
+  if (!report.member || context_.sink_round.arbiter == context_.id) return false;
+  report.release = sent_report_.release;
+  report.outcome = sent_report_.outcome;
+  report.load = sent_report_.load;
+  return report == sent_report_ && !context_.check_deadline(report_time_ + kMinProgressInterval);
+}
+
 void LeaderLink::send_report(ReleaseReport report) {
   report.sequence = sent_report_.sequence;
-  if (!report_due_ && report == sent_report_) return;
+  if (!report_due_ && (report == sent_report_ || can_postpone(report))) return;
+  report_time_ = context_.now;
   ++report.sequence;
   sent_report_ = report;
   if (std::exchange(report_due_, false)) report.request_sequence = request_.sequence;

@@ -21,11 +21,14 @@ class LeaderLink {
   [[nodiscard]] bool is_leader_reachable() const;
 
  private:
+  [[nodiscard]] bool can_postpone(ReleaseReport report);
+
   NodeContext& context_;
   ReleaseRequest request_;
   LocalTime request_time_ = kDistantPast;
   std::array<LocalTime, kMaxVoterCount> delivery_times_;
   ReleaseReport sent_report_;
+  LocalTime report_time_ = kDistantPast;
   bool report_due_ = false;
 };
 

@@ -8,12 +8,25 @@ namespace {
 constexpr Duration kMinPeerTimeout = 2ms;
 /// A sink that is not in doubt thereby learns of a round or release that it has missed.
 constexpr Duration kRefreshInterval = 50ms;
+/// Bounds the arbiter's and the witness's packets per sink, whatever the cue rate.
+constexpr Duration kMinUpdateInterval = 2ms;
+/// How long a loss keeps the second route in use.
+constexpr Duration kRelayDuration = 1s;
 
 }  // namespace
 
-void PeerLinks::observe_update(const MemberUpdate& update) {
+void PeerLinks::observe_update(const MemberUpdate& update, bool is_relayed) {
   auto& peer = get_peer(update.sender);
   peer.round = update.round;
+  if (update.requests_relay) peer.relay_request_time = context_.now;
+  if (update.sequence > peer.received_sequence + (is_relayed ? 0 : 1) &&
+      context_.now >= peer.loss_time + kRelayDuration / 2) {
+    peer.is_due = true;
+    peer.loss_time = context_.now;
+  }
+  // The sequence of a restarted peer begins again.
+  if (!is_relayed || update.sequence > peer.received_sequence)
+    peer.received_sequence = update.sequence;
   const auto& own = marker_.state;
   const auto& other = update.state;
   const bool lacks_close = own.is_closed && marker_.round.arbiter == context_.id &&
@@ -23,17 +36,17 @@ void PeerLinks::observe_update(const MemberUpdate& update) {
                 (update.is_repeat && other.release < own.release);
 }
 
-void PeerLinks::mark_changes(LogIndex permitted_index) {
+bool PeerLinks::mark_changes(LogIndex permitted_index) {
   const auto& round = marker_.round;
   const auto& state = marker_.state;
   const bool is_new_round = std::exchange(sent_round_, round.position) != round.position;
   const bool has_progressed = is_new_round || state.release != sent_state_.release;
   const bool has_permitted =
       std::exchange(sent_permitted_index_, permitted_index) != permitted_index;
-  if (!is_new_round && !has_permitted && state == sent_state_) return;
+  if (!is_new_round && !has_permitted && state == sent_state_) return false;
   const auto previous = std::exchange(sent_state_, state);
   if (has_progressed) is_waiting_ = false;
-  if (marker_.find_member(context_.id) == nullptr) return;
+  if (marker_.find_member(context_.id) == nullptr) return is_new_round;
 
   if (is_new_round || has_permitted || state.held > previous.held ||
       state.is_sealed != previous.is_sealed)
@@ -46,6 +59,7 @@ void PeerLinks::mark_changes(LogIndex permitted_index) {
       (round.witness == context_.id && state.release > std::max(previous.release, round.release))) {
     for (auto& peer : peers_) peer.is_due = true;
   }
+  return is_new_round || has_closed || state.is_sealed != previous.is_sealed;
 }
 
 void PeerLinks::mark_repeats() {
@@ -73,22 +87,34 @@ void PeerLinks::mark_repeats() {
 }
 
 void PeerLinks::send_updates(LogIndex permitted_index, VoterSet healthy_voters) {
-  mark_changes(permitted_index);
+  const bool has_round_changed = mark_changes(permitted_index);
   mark_repeats();
   const auto& round = marker_.round;
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     auto& peer = peers_[index];
     const auto sink = context_.rig.get_sink(index);
-    if (!std::exchange(peer.is_due, false) || sink == context_.id) continue;
+    if (!peer.is_due || sink == context_.id) continue;
+    const bool is_critical =
+        has_round_changed || peer.is_repeat ||
+        std::minmax(context_.id, sink) == std::minmax(round.arbiter, round.witness);
+    if (!is_critical && !context_.check_deadline(peer.send_time + kMinUpdateInterval)) continue;
+    peer.is_due = false;
+    peer.send_time = context_.now;
+    const bool has_loss = context_.now < peer.loss_time + kRelayDuration;
+    // A lost hold only defers a cue, and a member in doubt asks again for a lost release.
+    const bool needs_relay =
+        is_critical || has_loss || context_.now < peer.relay_request_time + kRelayDuration;
     std::vector destinations{sink};
     if (const auto relay =
-            choose_relay(context_.rig, healthy_voters, context_.id, sink, relay_attempt_))
+            choose_relay(context_.rig, healthy_voters, context_.id, sink, relay_attempt_);
+        relay && needs_relay)
       destinations.push_back(*relay);
     context_.multicast_message(
         destinations,
         MemberUpdate{context_.id, sink, round.position,
                      peer.round < round.position ? std::optional(round) : std::nullopt,
-                     marker_.state, permitted_index, std::exchange(peer.is_repeat, false)});
+                     marker_.state, permitted_index, std::exchange(peer.is_repeat, false),
+                     ++peer.sent_sequence, has_loss});
   }
 }
 

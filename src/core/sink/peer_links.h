@@ -12,7 +12,7 @@ class PeerLinks {
       : context_(context), marker_(marker), peers_(context.rig.sink_count) {}
 
   /// Notes whether the sender lacks something that this sink knows.
-  void observe_update(const MemberUpdate& update);
+  void observe_update(const MemberUpdate& update, bool is_relayed);
   void send_updates(LogIndex permitted_index, VoterSet healthy_voters);
 
  private:
@@ -21,9 +21,16 @@ class PeerLinks {
     LogPosition round;
     bool is_due = false;
     bool is_repeat = false;
+    LocalTime send_time = kDistantPast;
+    std::int64_t sent_sequence = 0;
+    std::int64_t received_sequence = 0;
+    /// When this sink missed a direct update from the peer, and when the peer reported the same.
+    LocalTime loss_time = kDistantPast;
+    LocalTime relay_request_time = kDistantPast;
   };
 
-  void mark_changes(LogIndex permitted_index);
+  /// Returns whether the round, its seal or its close has changed.
+  bool mark_changes(LogIndex permitted_index);
   void mark_repeats();
   [[nodiscard]] Peer& get_peer(NodeId sink) { return peers_.at(context_.rig.get_sink_index(sink)); }
 

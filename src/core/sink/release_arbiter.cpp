@@ -26,9 +26,9 @@ void ReleaseArbiter::receive_request(NodeId sender, const ReleaseRequest& reques
     member_->seal_round(*request.sealed_round);
 }
 
-void ReleaseArbiter::receive_update(const MemberUpdate& update) {
+void ReleaseArbiter::receive_update(NodeId origin, const MemberUpdate& update) {
   if (!member_) return;
-  member_->receive_update(update);
+  member_->receive_update(origin, update);
   // The leader's entries may not reach this sink.
   if (update.is_repeat)
     log_.feed.get_fetcher().announce_position(update.sender,

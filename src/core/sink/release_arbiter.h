@@ -14,7 +14,7 @@ class ReleaseArbiter {
                  TickRecorder& recorder);
 
   void receive_request(NodeId sender, const ReleaseRequest& request);
-  void receive_update(const MemberUpdate& update);
+  void receive_update(NodeId origin, const MemberUpdate& update);
   /// Starts or stops the presentation of a sink of a pair. Precedes the closing of ticks.
   void update_membership(bool has_registers);
   /// Releases what it can and reports to the leader. A single sink needs a running clock. Returns

@@ -43,9 +43,9 @@ void RoundMember::seal_round(LogPosition round) {
   if (is_arbiter()) close_round();
 }
 
-void RoundMember::receive_update(const MemberUpdate& update) {
+void RoundMember::receive_update(NodeId origin, const MemberUpdate& update) {
   if (update.round_entry) adopt_round(*update.round_entry);
-  links_.observe_update(update);
+  links_.observe_update(update, origin != update.sender);
   if (update.round != round_.position) return;
   const auto& sender = update.state;
   learn_release(sender.release);

@@ -14,7 +14,7 @@ class RoundMember {
   /// `advance_release` must store the position that it is given.
   RoundMember(NodeContext& context, SinkLog& log, std::function<void(LogPosition)> advance_release);
 
-  void receive_update(const MemberUpdate& update);
+  void receive_update(NodeId origin, const MemberUpdate& update);
   /// `round` is committed.
   void adopt_round(const SinkRound& round);
   void seal_round(LogPosition round);

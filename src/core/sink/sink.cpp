@@ -29,7 +29,7 @@ void Sink::receive_message(const Origin& origin, const Message& message) {
       Overloaded{
           [&](const PlayerReport& report) { presenter_.receive_report(origin, report); },
           [&](const ReleaseRequest& request) { arbiter_.receive_request(origin.node, request); },
-          [&](const MemberUpdate& update) { arbiter_.receive_update(update); },
+          [&](const MemberUpdate& update) { arbiter_.receive_update(origin.node, update); },
           [&](const SinkProbe& probe) { context_.send_message(origin.node, probe); },
           [&](const SinkStatus& status) { statuses_.receive_status(origin, status, std::nullopt); },
           [&](const OutputReport& report) { statuses_.receive_outputs(origin.node, report); },

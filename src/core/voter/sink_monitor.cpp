@@ -7,13 +7,24 @@ namespace cuelock {
 namespace {
 
 constexpr Duration kSinkProbeInterval = 2ms;
-/// A timeout exceeds the shortest round trip by this much, depending on the longest. The first
-/// value covers two lost probes. With the second, a new round still ends the doubt in time.
-constexpr Duration kMinSilenceMargin = 4500us;
-constexpr Duration kMaxSilenceMargin = 8ms;
-constexpr Duration kInitialSilenceTimeout = 20ms;
-constexpr Duration kRoundTripWindow = 1s;
-constexpr Duration kSteadyDuration = 100ms;
+/// For a sink without a role, whose failure can delay cues but leaves nobody in doubt.
+constexpr Duration kSlowProbeInterval = 8ms;
+/// The lag that makes a sink silent depends on its recent ones. The first value covers two lost
+/// probes. With the second, a new round still ends the doubt in time.
+constexpr Duration kMinSilentLag = 4ms;
+constexpr Duration kMaxSilentLag = 6ms;
+/// Applies while no other sink answers either.
+constexpr std::size_t kMaxUnansweredCount = 16;
+constexpr Duration kLagWindow = 1s;
+/// A sink that falls silent again within the first time counts as silent until it has answered for
+/// the second. A single stall has no penalty, because the pair has no redundancy meanwhile.
+constexpr Duration kFlapInterval = 30ms;
+constexpr Duration kFlapPenalty = 50ms;
+/// The penalty also follows a silence of this length, while the clock of a restarted sink settles.
+constexpr Duration kRestartDuration = 100ms;
+/// Three suspicions within the first time denote a bad host, until it has had none for the second.
+constexpr Duration kUnsteadyWindow = 1s;
+constexpr Duration kUnsteadyDuration = 500ms;
 constexpr Duration kObservationInterval = 20ms;
 constexpr Duration kObservationLifetime = 50ms;
 constexpr std::size_t kMinRackCount = 3;
@@ -27,28 +38,29 @@ SinkMonitor::SinkMonitor(NodeContext& context) : context_(context), links_(conte
   has_racks_ = racks.size() >= kMinRackCount;
 }
 
-Duration SinkMonitor::Link::get_timeout() const {
-  const auto minimum = std::ranges::min(min_round_trips);
-  if (minimum == Duration::max()) return kInitialSilenceTimeout;
-  const auto margin = (std::ranges::max(max_round_trips) - minimum) + kSinkProbeInterval;
-  return minimum + std::clamp(margin, kMinSilenceMargin, kMaxSilenceMargin);
+Duration SinkMonitor::get_lag(const Link& link) const {
+  if (link.unanswered_times.empty() || answered_time_ < link.unanswered_times.front())
+    return Duration::min();
+  return answered_time_ - link.unanswered_times.front();
+}
+
+bool SinkMonitor::is_silent(const Link& link) const {
+  // The sink has then had at least 2 further probes, whose answers could have ended the lag.
+  const auto limit = std::clamp(std::ranges::max(link.max_lags) + kSinkProbeInterval, kMinSilentLag,
+                                kMaxSilentLag);
+  const auto& times = link.unanswered_times;
+  return times.size() >= kMaxUnansweredCount ||
+         (get_lag(link) >= limit && times.size() > 1 && times[1] <= answered_time_);
 }
 
 void SinkMonitor::receive_answer(const Origin& origin, const SinkProbe& probe) {
   if (probe.prober != context_.incarnation) return;
   auto& link = links_.at(context_.rig.get_sink_index(origin.node));
-  const auto round_trip = origin.arrival - probe.sent_at;
-  // An answer that has waited through a stall says nothing about the network.
-  if (round_trip < kSteadyDuration) {
-    link.min_round_trips[0] = std::min(link.min_round_trips[0], round_trip);
-    link.max_round_trips[0] = std::max(link.max_round_trips[0], round_trip);
-  }
-  if (probe.sent_at < link.unanswered_since) return;
-  link.steady_since = std::min(link.steady_since, context_.now);
-  // After a stall of this voter, the next probe left later than one interval.
-  link.unanswered_since = probe.sent_at == probe_time_
-                              ? kDistantFuture
-                              : std::max(probe.sent_at + kSinkProbeInterval, resume_time_);
+  auto& times = link.unanswered_times;
+  if (times.empty() || probe.sent_at < times.front()) return;
+  link.max_lags[0] = std::max(link.max_lags[0], get_lag(link));
+  times.erase(times.begin(), std::ranges::upper_bound(times, probe.sent_at));
+  answered_time_ = std::max(answered_time_, probe.sent_at);
 }
 
 bool SinkMonitor::is_prober(VoterSet healthy_voters, std::optional<NodeId> leader) const {
@@ -65,41 +77,72 @@ bool SinkMonitor::is_prober(VoterSet healthy_voters, std::optional<NodeId> leade
 
 void SinkMonitor::poll(VoterSet healthy_voters, std::optional<NodeId> leader) {
   if (is_prober(healthy_voters, leader)) {
-    probe_sinks();
+    send_probes();
+    observe_sinks();
   } else {
     std::ranges::fill(links_, Link());
   }
-  const auto previous = std::exchange(verdict_, {find_agreement(&SinkObservation::silent_sinks),
-                                                 find_agreement(&SinkObservation::steady_sinks)});
-  if ((verdict_.silent_sinks & ~previous.silent_sinks) != 0)
-    context_.record_event("sink_suspected");
+  update_verdict();
 }
 
-void SinkMonitor::probe_sinks() {
-  const bool is_window_over = context_.check_interval(next_window_time_, kRoundTripWindow);
-  const bool is_due = context_.check_deadline(probe_time_ + kSinkProbeInterval);
-  if (is_due) {
-    if (context_.now - probe_time_ > 2 * kSinkProbeInterval) resume_time_ = context_.now;
-    probe_time_ = context_.now;
-    context_.wake_at(probe_time_ + kSinkProbeInterval);
-    context_.multicast_message(context_.rig.list_sinks(),
-                               SinkProbe{context_.incarnation, context_.now});
+void SinkMonitor::update_verdict() {
+  const auto previous = std::exchange(verdict_, {find_agreement()});
+  for (std::size_t index = 0; index < histories_.size(); ++index) {
+    if ((verdict_.silent_sinks >> index) % 2 == 0) continue;
+    auto& [start_times, steady_time] = histories_[index];
+    if ((previous.silent_sinks >> index) % 2 == 0) {
+      context_.record_event("sink_suspected");
+      std::ranges::rotate(start_times, start_times.begin() + 1);
+      start_times.back() = context_.now;
+    }
+    if (start_times.back() - kUnsteadyWindow < start_times.front())
+      steady_time = context_.now + kUnsteadyDuration;
   }
+}
+
+std::uint64_t SinkMonitor::find_unsteady_sinks() const {
+  std::uint64_t sinks = 0;
+  for (std::size_t index = 0; index < histories_.size(); ++index) {
+    if (context_.now < histories_[index].steady_time) sinks |= std::uint64_t{1} << index;
+  }
+  return sinks;
+}
+
+void SinkMonitor::send_probes() {
+  if (!context_.check_deadline(probe_time_ + kSinkProbeInterval)) return;
+  probe_time_ = context_.now;
+  context_.wake_at(probe_time_ + kSinkProbeInterval);
+  const auto& round = context_.sink_round;
+  std::vector<NodeId> sinks;
+  for (const auto sink : context_.rig.list_sinks()) {
+    auto& link = links_[context_.rig.get_sink_index(sink)];
+    if (sink != round.arbiter && sink != round.witness && get_lag(link) < Duration() &&
+        context_.now < link.probe_time + kSlowProbeInterval)
+      continue;
+    link.probe_time = context_.now;
+    // The front stays, so that any later answer counts.
+    if (link.unanswered_times.size() > 2 * kMaxUnansweredCount)
+      link.unanswered_times.erase(link.unanswered_times.begin() + 2);
+    link.unanswered_times.push_back(context_.now);
+    sinks.push_back(sink);
+  }
+  context_.multicast_message(sinks, SinkProbe{context_.incarnation, context_.now});
+}
+
+void SinkMonitor::observe_sinks() {
+  const bool is_window_over = context_.check_interval(next_window_time_, kLagWindow);
   SinkObservation observation;
   for (std::size_t index = 0; index < links_.size(); ++index) {
     auto& link = links_[index];
-    if (is_due) link.unanswered_since = std::min(link.unanswered_since, context_.now);
-    if (is_window_over && link.min_round_trips[0] != Duration::max()) {
-      link.min_round_trips = {Duration::max(), link.min_round_trips[0]};
-      link.max_round_trips = {Duration(), link.max_round_trips[0]};
-    }
-    if (link.unanswered_since != kDistantFuture &&
-        context_.check_deadline(link.unanswered_since + link.get_timeout())) {
+    if (is_window_over) link.max_lags = {Duration(), link.max_lags[0]};
+    const bool was_silent = std::exchange(link.is_silent, is_silent(link));
+    if (link.is_silent && !was_silent)
+      link.has_penalty = context_.now < link.recovery_time + kFlapInterval;
+    if (link.is_silent && link.unanswered_times.front() < context_.now - kRestartDuration)
+      link.has_penalty = true;
+    if (was_silent) link.recovery_time = context_.now;
+    if (link.is_silent || (link.has_penalty && context_.now < link.recovery_time + kFlapPenalty))
       observation.silent_sinks |= std::uint64_t{1} << index;
-      link.steady_since = kDistantFuture;
-    } else if (link.steady_since <= context_.now - kSteadyDuration) {
-      observation.steady_sinks |= std::uint64_t{1} << index;
-    }
   }
   publish_observation(observation);
 }
@@ -119,7 +162,7 @@ void SinkMonitor::publish_observation(const SinkObservation& observation) {
   context_.multicast_message(voters, observation);
 }
 
-std::uint64_t SinkMonitor::find_agreement(std::uint64_t SinkObservation::* field) const {
+std::uint64_t SinkMonitor::find_agreement() const {
   const auto& rig = context_.rig;
   std::uint64_t sinks = 0;
   for (std::size_t index = 0; index < links_.size(); ++index) {
@@ -128,7 +171,8 @@ std::uint64_t SinkMonitor::find_agreement(std::uint64_t SinkObservation::* field
     std::size_t voter_count = 0;
     for (NodeId voter; voter.value < rig.voter_count; ++voter) {
       const auto& [observation, time] = observations_.at(voter.value);
-      if (context_.now - time > kObservationLifetime || (observation.*field >> index) % 2 == 0)
+      if (context_.now - time > kObservationLifetime ||
+          (observation.silent_sinks >> index) % 2 == 0)
         continue;
       ++voter_count;
       first_rack = first_rack.value_or(rig.get_rack(voter));

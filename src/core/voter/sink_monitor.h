@@ -1,11 +1,16 @@
 #pragma once
 
+#include <deque>
+
 #include "model/node.h"
 
 namespace cuelock {
 
 /// A voter's failure detector for sink pairs. One voter of each rack probes every sink, and every
 /// voter collects their observations, so a new leader has them at once.
+///
+/// A sink's *lag* is counted in probes that another sink has answered meanwhile. A burst or a stall
+/// of this voter delays every answer alike, and thus causes no suspicion.
 class SinkMonitor {
  public:
   explicit SinkMonitor(NodeContext& context);
@@ -17,17 +22,25 @@ class SinkMonitor {
   void poll(VoterSet healthy_voters, std::optional<NodeId> leader);
   /// What observers in two racks agree on. One lossy observer thus excludes no sink.
   [[nodiscard]] const SinkObservation& get_verdict() const { return verdict_; }
+  /// Those that the verdict has often named of late, by sink index.
+  [[nodiscard]] std::uint64_t find_unsteady_sinks() const;
 
  private:
   struct Link {
-    /// The send time of the first probe after the last answered one.
-    LocalTime unanswered_since = kDistantFuture;
-    LocalTime steady_since = kDistantFuture;
-    /// The extremes of the round trip in the current and the previous window.
-    std::array<Duration, 2> min_round_trips{Duration::max(), Duration::max()};
-    std::array<Duration, 2> max_round_trips{};
-
-    [[nodiscard]] Duration get_timeout() const;
+    LocalTime probe_time = kDistantPast;
+    /// The send times of the probes after the last answered one.
+    std::deque<LocalTime> unanswered_times;
+    bool is_silent = false;
+    bool has_penalty = false;
+    /// The end of the last silence.
+    LocalTime recovery_time = kDistantPast;
+    /// The greatest lag in the current and the previous window.
+    std::array<Duration, 2> max_lags{};
+  };
+  struct History {
+    /// The starts of the last suspicions, the oldest first.
+    std::array<LocalTime, 3> start_times{kDistantPast, kDistantPast, kDistantPast};
+    LocalTime steady_time = kDistantPast;
   };
   struct TimedObservation {
     SinkObservation observation;
@@ -35,19 +48,24 @@ class SinkMonitor {
   };
 
   [[nodiscard]] bool is_prober(VoterSet healthy_voters, std::optional<NodeId> leader) const;
-  void probe_sinks();
+  [[nodiscard]] Duration get_lag(const Link& link) const;
+  [[nodiscard]] bool is_silent(const Link& link) const;
+  void send_probes();
+  void observe_sinks();
+  void update_verdict();
   void publish_observation(const SinkObservation& observation);
-  [[nodiscard]] std::uint64_t find_agreement(std::uint64_t SinkObservation::* field) const;
+  [[nodiscard]] std::uint64_t find_agreement() const;
 
   NodeContext& context_;
   /// False if the voters are in fewer than three racks. All of them then probe.
   bool has_racks_ = false;
   std::vector<Link> links_;  ///< By sink index.
+  std::vector<History> histories_{links_.size()};
   std::array<TimedObservation, kMaxVoterCount> observations_;
   SinkObservation verdict_;
   LocalTime probe_time_ = kDistantPast;
-  /// The first probe after the last gap between two.
-  LocalTime resume_time_ = kDistantPast;
+  /// The send time of the latest probe that any sink has answered.
+  LocalTime answered_time_ = kDistantPast;
   LocalTime next_window_time_ = kDistantPast;
   LocalTime publish_time_ = kDistantPast;
 };

@@ -173,7 +173,8 @@ void Voter::poll() {
   release_ = std::max(release_, raft_.get_notice().release);
   if (context_.rig.has_sink_pairs()) {
     sink_monitor_.poll(raft_.get_healthy_voters(), raft_.get_leader());
-    raft_.offer_leadership(placement_.find_successors(raft_.get_leader()));
+    raft_.offer_leadership(
+        placement_.find_successors(raft_.get_leader(), sink_monitor_.get_verdict()));
   }
   drop_stale_sequencer();
   // New entries leave for the disk and the other nodes first. The next poll applies them. A
@@ -212,7 +213,8 @@ void Voter::process_requests() {
     sequencer_->chase_timecode(timecode_);
     sequencer_->poll(raft_.get_commit_index(), raft_.get_healthy_voters(),
                      gateway_.get_outage_starts(),
-                     {sink_monitor_.get_verdict(), context_.now < forced_until_});
+                     {sink_monitor_.get_verdict(), context_.now < forced_until_,
+                      sink_monitor_.find_unsteady_sinks()});
   }
   advance_snapshot();
   store_snapshot();

@@ -62,11 +62,11 @@ CUELOCK_SCHEMA(DoubtList, steps)
 CUELOCK_SCHEMA(MemberState, id, release, held, doubts, proposal, is_closed, is_sealed)
 CUELOCK_SCHEMA(MemberMarker, state, round, promised_round, merged_round, has_started_era)
 CUELOCK_SCHEMA(MemberUpdate, sender, receiver, round, round_entry, state, permitted_index,
-               is_repeat)
+               is_repeat, sequence, requests_relay)
 CUELOCK_SCHEMA(MemberReport, id, round, promised_round, is_sealed, proposal, held, can_hold,
                needs_era, has_started_era, asserted_epoch)
 CUELOCK_SCHEMA(SinkProbe, prober, sent_at)
-CUELOCK_SCHEMA(SinkObservation, silent_sinks, steady_sinks)
+CUELOCK_SCHEMA(SinkObservation, silent_sinks)
 CUELOCK_SCHEMA(Round, term, counter)
 CUELOCK_SCHEMA(ReleaseRequest, leader, round, sink_incarnation, reschedule_index, limit,
                decided_index, out_of_service, healthy_voters, sequence, logged_frame, sink_index,

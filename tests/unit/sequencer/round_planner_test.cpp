@@ -104,7 +104,6 @@ TEST_F(RoundPlannerTest, SilentPairStaysUntilItsSurfacesAreOutOfService) {
 }
 
 TEST_F(RoundPlannerTest, SinkJoinsOnlyAfterItsPartnerHasAssertedTheEpoch) {
-  evidence.verdict.steady_sinks = 0b1111;
   lose_marker(1);
   previous = plan_next_round();
   EXPECT_EQ(previous.find_member(rig.get_sink(1)), nullptr);
@@ -113,6 +112,19 @@ TEST_F(RoundPlannerTest, SinkJoinsOnlyAfterItsPartnerHasAssertedTheEpoch) {
   const auto round = plan_round(make_position(12), get_inputs());
   EXPECT_EQ(round.members.at(1), (SinkMember{rig.get_sink(1), Incarnation(99), make_position(12)}));
   EXPECT_EQ(round.epochs.at(0), make_position(9));
+}
+
+TEST_F(RoundPlannerTest, SilentSoleMemberIsReplacedByItsPartnerInTwoRounds) {
+  evidence.verdict.silent_sinks = 0b0010;
+  previous = plan_next_round();
+  evidence.verdict.silent_sinks = 0b0001;
+  EXPECT_EQ(find_round_change(get_inputs()), RoundChange::kRequired);
+  previous = plan_round(make_position(12), get_inputs());
+  EXPECT_EQ(previous.members.size(), 4);
+  const auto round = plan_round(make_position(13), get_inputs());
+  EXPECT_EQ(round.find_member(rig.get_sink(0)), nullptr);
+  EXPECT_NE(round.find_member(rig.get_sink(1)), nullptr);
+  EXPECT_EQ(round.epochs.at(0), make_position(13));
 }
 
 TEST_F(RoundPlannerTest, CueIsUnconfirmedOnlyIfBothMembersSaySo) {

@@ -41,7 +41,7 @@ struct MemberProcess {
   void send_updates(MemberProcess& receiver) {
     member.flush({});
     for (const auto& update : take_messages<MemberUpdate>(context))
-      receiver.member.receive_update(update);
+      receiver.member.receive_update(update.sender, update);
   }
 };
 

@@ -108,10 +108,9 @@ TEST_P(PairColdStartTest, PowerLossWithoutTheReturnOfSinksLosesNoCue) {
   const auto attempts = cut_power_during_cues();
   start_nodes(exclude_nodes(nodes_, missing_sinks_));
   advance_time(kRecoveryTimeout);
-  // The voters cannot tell an absent member from one that presents behind a partition.
+  // The voters wait for a member that may only be slower to start.
   EXPECT_FALSE(get_status(get_leader()).presenting);
-  cluster_->get_host(get_leader()).force_recovery();
-  advance_time(kRecoveryTimeout);
+  advance_time(3s + kRecoveryTimeout);
   expect_show_on_served_surfaces();
   EXPECT_TRUE(muted_);
   expect_same_replies(attempts);

@@ -59,6 +59,7 @@ void DisplayRecorder::observe_displayed_tick(const DisplayedTick& displayed) {
 void PairScenario::start_pair(PairNetwork network, std::size_t sink_count) {
   const char* seed_text = std::getenv("CUELOCK_LOAD_SEED");
   const auto seed = seed_text == nullptr ? 1 : std::stoull(seed_text);
+  if (const char* text = std::getenv("CUELOCK_LOAD_SINKS")) sink_count = std::stoul(text);
   start_cluster(make_rig(5, is_pair_arena() ? 48 : 3, sink_count),
                 network == PairNetwork::kSlow ? std::optional(kSlowNetwork) : std::nullopt, seed);
   random_ = Random(seed);

@@ -46,7 +46,7 @@ class DisplayRecorder final : public Observer {
 
 /// Five voters and one sink pair in three racks, under moving faders, a stream of cues and bursts.
 /// With CUELOCK_PAIR_ARENA set, it has 48 surfaces, bursts of 200 and all 50 phases of the tick.
-/// CUELOCK_LOAD_SEED replaces the seed.
+/// CUELOCK_LOAD_SEED replaces the seed, and CUELOCK_LOAD_SINKS the number of sinks.
 class PairScenario : public Scenario {
  protected:
   struct LoadFigures {

@@ -8,7 +8,7 @@ namespace cuelock::sim {
 namespace {
 
 constexpr Duration kFailureDuration = 200ms;
-/// A returning sink is admitted 100 ms after the failure, and that round is under load too.
+/// The round that admits a returning sink is under load too.
 constexpr Duration kFailureLoadDuration = 350ms;
 
 enum class Part : std::uint8_t { kArbiter, kWitness, kLeader, kFollower, kPlayer };
