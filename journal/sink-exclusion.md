@@ -1,3 +1,74 @@
 # Excluding and readmitting sinks
 
-Questions for separate machines: do the changes below end the long times with one member? How much of the delay is the two-core hosts of voters and sinks? What gives way first at 128 surfaces?
+## Problem
+
+On [separate machines](sink-pairs.md#separate-machines) pairs had one member for 60 to 80% of the time, and a real failure of that member darkened the pair until it returned.
+
+## Causes
+
+The simulator, given a cost per packet and hosts that stall at random, showed three.
+
+1. **The observers were overloaded.** At 128 surfaces the voter that is alone in its rack handled 52,000 packets a second, of which 12,000 were relayed messages between sinks and 7,400 probes. Its own queue made every sink late at once.
+2. **Readmission took over 130 ms,** and began again whenever one observer missed an answer.
+3. **A sole member could not be replaced.** The journal had guessed that a newcomer would wait 500 ms for the registers. It does not, because any merged member supplies them. The only obstacle was a condition in the planner.
+
+## Each change
+
+*Noise* stalls each voter 20 times a second and each sink 60 times, for 1 to 2 ms, doubling with a chance of 35% up to 64 ms. Three pairs, 6 surfaces, slow network, 200 cues/s and bursts of 50; sums over 8 seeds of 10 s.
+
+| Under noise | Blank surface ticks | Time with one member, % | Exclusions | On time, % | Worst deferral, frames |
+| --- | --- | --- | --- | --- | --- |
+| Before | 128 | 25.1 | 415 | 89.7 | 9 |
+| Lag instead of a timeout; sole member replaced; readmission after 20 ms | 56 | 9.9 | 521 | 89.9 | 5 |
+| Readmission at once | 48 | 6.6 | 545 | 90.2 | 5 |
+| With the penalty for flapping, and no backoff after an exclusion | 48 | 7.8 | 561 | 90.1 | 4 |
+
+In the 8 blank ticks that I traced after the third row, both sinks of a pair had stalled within about 50 ms.
+
+| 128 surfaces, 8 sinks, 1,400 cues/s and bursts of 512, no noise, one seed | Busiest voter, packets/s | Leader | Arbiter | On time, % | Exclusions |
+| --- | --- | --- | --- | --- | --- |
+| Before | 51,800 | 26,100 | 31,700 | 56.7 | 3 |
+| Lag, slow probes, relays only after a loss, postponed reports; not measured apart | 34,800 | 21,600 | 29,000 | 88.1 | 0 |
+| Updates at most every 2 ms | | | 27,600 | 88.9 | 0 |
+
+Smaller findings:
+
+- A flapping rack caused endless empty rounds. Each suspicion had ended by the time the seal arrived, so the round kept the sink, and cues took up to 135 ms. A flapping sink now stays silent for 50 ms.
+- When the witness moved, the leader handed over into the flapping rack.
+- Each change of the arbiter made all players probe the clock every 20 ms, which was 1.3 of a sink's 8.6 datagrams per surface and tick.
+
+## Separate machines
+
+The questions: do these changes end the long times with one member, do larger hosts help, and what gives way first at 128 surfaces?
+91 machines at MTU 1500, round trip 2.8 to 3.1 ms, three pairs and the voters on four-core hosts. That build excluded a suspect after 20 ms even without a cue. One run each:
+
+| 48 surfaces | On time, % | Worst, ms | Exclusions | Defective ticks |
+| --- | --- | --- | --- | --- |
+| 200 cues/s for 8 s | 95.6 | 77 | 6 | 0 |
+| 20 bursts of 200 | 55.9 | 100 | 50 | 5 |
+| Both and faders, 15 s | 51.7 | 154 | 91 | 7 |
+
+The runs of the old build failed, because my script stopped each rig too early. The rig of 128 surfaces never met the benchmark's condition for starting.
+
+**Larger hosts do not help.** Steal time belongs to the machine: two of the four-core sinks lost up to 1.9 s a second over their cores, at times even without load, and others under 0.1 s. Such a sink really is silent several times a second.
+With immediate readmission the idle rig of 128 surfaces ran about 30 rounds a second. A suspect now stays for 150 ms unless a cutoff is due, and the roles avoid unsteady sinks.
+
+## Keeping a bad sink out: rejected
+
+Admitting an unsteady sink only beside an unsteady partner, simulated with two sinks that stall 200 times a second and the others 15 times; 4 seeds of 10 s:
+
+| | On time, % | Rounds | Blank surface ticks |
+| --- | --- | --- | --- |
+| Always admitted | 87.5 | 636 | 10 |
+| Kept out | 95.1 | 213 | 32 |
+
+Blank ticks rank above punctuality, so it is always admitted. The rule was one condition on `is_steady` in `plan_pair`.
+
+## Not built: an excluded sink that keeps presenting
+
+That would give both. After each cutoff the arbiter would state, through the witness, that the release is final for that frame, and an excluded sink would present the frames for which it has such a statement.
+The displays need no change. But a mute is acknowledged by members only, so the witness would have to delay its reply until the stated frames have passed, and a forced recovery would have to raise every epoch. It needs a model first.
+
+## Cold start
+
+After a power loss, one absent sink left the whole rig dark until `cuelock recover --force`. Since no reachable node has the time, the new era is muted and fences that sink, which is all that the command did. The leader now does it by itself after 3 s.

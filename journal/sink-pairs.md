@@ -3,7 +3,7 @@
 ## Problem
 
 One sink's failure darkens the stage. The [model](sink-pairs-model.md) gave the rules for pairs, and [the manual](../docs/internals/sink-pairs.md) has the result.
-This page has what building and measuring them added. **Pairs are not the default yet: on busy separate machines they exclude healthy sinks so often that a real failure can darken a pair.**
+This page has what building and measuring them added. [A later page](sink-exclusion.md) has the fixes of the needless exclusions below.
 
 ## What the model did not have
 
