@@ -41,6 +41,7 @@ model's reading of the code, tests and journal; nothing was run or measured for 
 | A forced recovery loses the cues of the missing voters. | The same | `KnownBugForcedRecoveryTest` | No fix exists: no reachable disk has them. |
 | Cues are lost if every voter loses its disk and the sink restarts. | [Last cues](bugs/sink-restart-loses-last-cues.md) | `KnownBugSinkCopyTest` | Fixed while the sink's disk works. Waiting for a slow one would let it block the show. |
 | The last answers were lost with every voter's disk. They now survive, but the retry of an acknowledged cue that was blank can become `unconfirmed`. | [Lost answers](bugs/answers-lost-with-every-voter-disk.md) | `KnownBugErasedVotersTest` | The rest needs another round for every cue, and was **not built**. |
+| A proposal that was not latched is lost with every voter's disk and the witness's marker. | [Lost proposal](bugs/proposal-lost-with-every-voter-disk.md) | `KnownBugLostProposalTest` | It needs six hosts to fail within one release. A fix was **not built**. |
 | A cue that a lost sink had shown could be moved or refused. That is [fixed](bugs/lost-release.md), but a kept cancel or panic can undo it if every record of that frame is lost. | [Kept cancel](bugs/kept-cancel-undoes-shown-cue.md) | In `unknown_release_test.cpp` | No fix exists: the surviving state equals that after a released cancel. |
 | A stalled voter dropped panics, mutes and fader values. They now [act unless superseded](output-registers.md), but a voter that also cannot receive may not mute for a panic if the sink restarts too. | [Stalled panic](bugs/stalled-panic-without-input-link.md) | `RestartedSinkMutesForAStalledPanic` | Muting regardless was tried, and blacked a resumed show. The sink now judges the panic, unless it started later. |
 | A request could run again in the next performance. | [Retries](bugs/retry-across-performances.md) | Fixed: `RequestReuseTest` | An equal request within 10 s is refused, so a deliberate reuse must wait or differ. |

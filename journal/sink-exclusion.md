@@ -72,3 +72,20 @@ The displays need no change. But a mute is acknowledged by members only, so the 
 ## Cold start
 
 After a power loss, one absent sink left the whole rig dark until `cuelock recover --force`. Since no reachable node has the time, the new era is muted and fences that sink, which is all that the command did. The leader now does it by itself after 3 s.
+
+## Review
+
+`silent_member_test.cpp` attacks these changes in the simulator. It found three faults, and [an older one](bugs/proposal-lost-with-every-voter-disk.md) that is open.
+
+| Attack | Result | Change |
+| --- | --- | --- |
+| The voters and one sink reboot, cut off from the other sink and every player | After 3 s the new era fenced a complete picture, and had no player of its own. | A cold start needs a player that asks for the time. |
+| The same partition ends | With four sinks, the first probe of a player met that condition before its time arrived, and the rig was muted. | The player must have asked for 0.5 s. |
+| Three pairs, and no direct message from either role arrives | A blank tick. The member repeated its update through a voter, but had noticed no loss, so the answer took the lost route. | The answer to a repeat is relayed. |
+| A sole member is cut off from the voters only | No blank tick in 10 cases at rest and 10 under load | |
+| A mute and a drain precede the replacement of a sole member | The successor has both. | |
+| Every voter is erased, and a member is silent | No leader is elected until it answers. | |
+| One sink's round trip is 2, 4, 6 or 8 ms longer | It is a member up to 6 ms, and excluded at 8 ms. | A documented limit; `preflight` allows 3 ms. |
+
+A partition with players on both sides still ends the old picture after 3 s, which the operator used to decide. The two sinks then number their ticks in different eras.
+The simulator's display merges by tick number, and so reports the fenced sink's later ticks as blank. The test therefore stalls that sink.

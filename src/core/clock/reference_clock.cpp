@@ -14,6 +14,8 @@ constexpr Duration kMaxStoredBoundAge = 1300ms;
 constexpr Duration kMaxReportedError = 2500us;
 /// A sink that takes the time of a younger era has started together with the rig.
 constexpr Duration kMaxColdEraAge = 1s;
+/// When a partition ends, a player that has the time supplies it within this time.
+constexpr Duration kPlayerReplyTimeout = 500ms;
 
 }  // namespace
 
@@ -29,6 +31,8 @@ void ReferenceClock::answer_probe(const Origin& origin, const ClockProbe& probe)
   ClockReply reply{
       .prober = origin.incarnation, .probe_sent_at = probe.sent_at, .bound = get_bound()};
   if (!running_) {
+    if (context_.rig.is_player(origin.node))
+      player_probe_time_ = std::min(player_probe_time_, context_.now);
     if (!context_.rig.is_sink(origin.node)) return;
     reply.extrapolated_time = extrapolate_era(reply.bound, context_.wall_time);
     if (const auto time = search_->get_marked_time())
@@ -94,6 +98,10 @@ void ReferenceClock::follow_reply(const Origin& origin, const ClockReply& reply)
   source_ = follower_->get_source();
 }
 
+bool ReferenceClock::has_waiting_player() const {
+  return player_probe_time_ < context_.now - kPlayerReplyTimeout;
+}
+
 bool ReferenceClock::is_locked() const {
   const auto& round = context_.sink_round;
   return running_ &&
@@ -129,6 +137,7 @@ void ReferenceClock::start_clock(ShowTime start_time) {
   const auto marked_time = search_->get_marked_time();
   const bool is_follower = context_.rig.has_sink_pairs() && !may_start_era();
   running_ = true;
+  player_probe_time_ = kDistantFuture;
   bound_ = search_->get_bound();
   const bool joins_new_era = is_follower && start_time - bound_.era < kMaxColdEraAge;
   is_show_in_progress_ = marked_time || (sample && !joins_new_era);

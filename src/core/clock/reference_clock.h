@@ -46,6 +46,7 @@ class ReferenceClock {
   [[nodiscard]] bool needs_era() const {
     return !running_ && !may_start_era() && search_->has_failed();
   }
+  [[nodiscard]] bool has_waiting_player() const;
   /// Becomes false before a single sink's clock runs if a node knows of a later tick or era than
   /// the marker.
   [[nodiscard]] bool has_marked_time() const {
@@ -96,6 +97,8 @@ class ReferenceClock {
   bool is_marker_stale_ = false;
 
   bool running_ = false;
+  /// The first probe from a player since the clock last ran.
+  LocalTime player_probe_time_ = kDistantFuture;
   /// Applies without `follower_`.
   Duration offset_{};
   /// Set, with an estimate, while another sink is the source.

@@ -81,6 +81,8 @@ struct MemberReport {
   bool needs_era = false;
   bool has_started_era = false;
   SinkEpoch asserted_epoch;
+  /// A player has been asking this sink for the time, and has not supplied it.
+  bool has_waiting_player = false;
 
   bool operator==(const MemberReport&) const = default;
 };
@@ -95,8 +97,7 @@ struct SinkProbe {
 struct SinkObservation {
   /// Their answers are overdue, or have repeatedly been so.
   std::uint64_t silent_sinks = 0;
-
-  bool operator==(const SinkObservation&) const = default;
+  LocalTime sent_at;
 };
 
 [[nodiscard]] inline bool has_sink(const Rig& rig, std::uint64_t sinks, NodeId sink) {

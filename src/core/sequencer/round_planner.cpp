@@ -45,14 +45,22 @@ bool needs_era(const RoundInputs& inputs) {
   });
 }
 
+/// Without a player, a new era could only fence the picture of a member behind a partition.
+bool is_cold_start(const RoundInputs& inputs) {
+  return needs_era(inputs) && std::ranges::any_of(inputs.rig.list_sinks(), [&](NodeId sink) {
+           return is_answering(sink, inputs) && get_member_report(sink, inputs).has_waiting_player;
+         });
+}
+
 /// The member has lost its marker, or is declared off air: by the operator, or by its absence from
-/// a cold start. The new era is muted and fences it, should it be presenting behind a partition.
+/// a cold start. The new era is muted, and its partner fences it, should it still be presenting.
 bool is_lost(const SinkMember& member, const RoundInputs& inputs) {
   if (inputs.hosts.is_replaced(member.sink, member.id)) return true;
   const auto& row = inputs.reports.get_row(member.sink);
   if (is_suspect(member.sink, inputs) &&
       (inputs.evidence.is_forced ||
-       (inputs.now - std::max(row.time, row.hold_time) > kColdStartTimeout && needs_era(inputs))))
+       (inputs.now - std::max(row.time, row.hold_time) > kColdStartTimeout &&
+        is_cold_start(inputs))))
     return true;
   return has_current_report(member.sink, inputs) &&
          get_member_report(member.sink, inputs).id != member.id;

@@ -32,8 +32,10 @@ void PeerLinks::observe_update(const MemberUpdate& update, bool is_relayed) {
   const bool lacks_close = own.is_closed && marker_.round.arbiter == context_.id &&
                            other.held > std::max(own.proposal, marker_.round.kept);
   // A sender in another round either needs the entry, or must hear that this sink needs it.
-  peer.is_due = peer.is_due || update.round != marker_.round.position || lacks_close ||
-                (update.is_repeat && other.release < own.release);
+  const bool lacks_state = update.round != marker_.round.position || lacks_close ||
+                           (update.is_repeat && other.release < own.release);
+  peer.is_due = peer.is_due || lacks_state;
+  peer.is_answer = peer.is_answer || (lacks_state && update.is_repeat);
 }
 
 bool PeerLinks::mark_changes(LogIndex permitted_index) {
@@ -102,8 +104,8 @@ void PeerLinks::send_updates(LogIndex permitted_index, VoterSet healthy_voters) 
     peer.send_time = context_.now;
     const bool has_loss = context_.now < peer.loss_time + kRelayDuration;
     // A lost hold only defers a cue, and a member in doubt asks again for a lost release.
-    const bool needs_relay =
-        is_critical || has_loss || context_.now < peer.relay_request_time + kRelayDuration;
+    const bool needs_relay = std::exchange(peer.is_answer, false) || is_critical || has_loss ||
+                             context_.now < peer.relay_request_time + kRelayDuration;
     std::vector destinations{sink};
     if (const auto relay =
             choose_relay(context_.rig, healthy_voters, context_.id, sink, relay_attempt_);

@@ -21,6 +21,8 @@ class PeerLinks {
     LogPosition round;
     bool is_due = false;
     bool is_repeat = false;
+    /// The peer has repeated its update, so it may have missed a direct one.
+    bool is_answer = false;
     LocalTime send_time = kDistantPast;
     std::int64_t sent_sequence = 0;
     std::int64_t received_sequence = 0;

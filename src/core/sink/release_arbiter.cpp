@@ -137,7 +137,8 @@ MemberReport ReleaseArbiter::make_member_report() const {
       .can_hold = clock_.is_locked() && log_.has_current_release() && !feed_monitor_.is_lagging(),
       .needs_era = clock_.needs_era(),
       .has_started_era = marker.has_started_era,
-      .asserted_epoch = asserted_epoch_};
+      .asserted_epoch = asserted_epoch_,
+      .has_waiting_player = clock_.has_waiting_player()};
   if (state.is_sealed) {
     report.is_sealed = true;
     report.proposal = state.proposal;

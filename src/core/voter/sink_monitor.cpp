@@ -63,6 +63,12 @@ void SinkMonitor::receive_answer(const Origin& origin, const SinkProbe& probe) {
   answered_time_ = std::max(answered_time_, probe.sent_at);
 }
 
+void SinkMonitor::receive_observation(const Origin& origin, const SinkObservation& observation) {
+  auto& last = observations_.at(origin.node.value);
+  if (origin.incarnation == last.sender && observation.sent_at < last.observation.sent_at) return;
+  last = {observation, origin.arrival, origin.incarnation};
+}
+
 bool SinkMonitor::is_prober(VoterSet healthy_voters, std::optional<NodeId> leader) const {
   const auto& rig = context_.rig;
   // The leader is the busiest voter.
@@ -131,7 +137,7 @@ void SinkMonitor::send_probes() {
 
 void SinkMonitor::observe_sinks() {
   const bool is_window_over = context_.check_interval(next_window_time_, kLagWindow);
-  SinkObservation observation;
+  SinkObservation observation{.sent_at = context_.now};
   for (std::size_t index = 0; index < links_.size(); ++index) {
     auto& link = links_[index];
     if (is_window_over) link.max_lags = {Duration(), link.max_lags[0]};
@@ -155,7 +161,9 @@ void SinkMonitor::publish_observation(const SinkObservation& observation) {
   const auto previous =
       std::exchange(observations_.at(context_.id.value), {observation, context_.now});
   const auto interval = has_silent_member ? kSinkProbeInterval : kObservationInterval;
-  if (observation == previous.observation && context_.now < publish_time_ + interval) return;
+  if (observation.silent_sinks == previous.observation.silent_sinks &&
+      context_.now < publish_time_ + interval)
+    return;
   publish_time_ = context_.now;
   auto voters = context_.rig.list_nodes(Role::kVoter);
   std::erase(voters, context_.id);
@@ -170,7 +178,7 @@ std::uint64_t SinkMonitor::find_agreement() const {
     bool has_two_racks = false;
     std::size_t voter_count = 0;
     for (NodeId voter; voter.value < rig.voter_count; ++voter) {
-      const auto& [observation, time] = observations_.at(voter.value);
+      const auto& [observation, time, sender] = observations_.at(voter.value);
       if (context_.now - time > kObservationLifetime ||
           (observation.silent_sinks >> index) % 2 == 0)
         continue;

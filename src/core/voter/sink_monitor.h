@@ -16,9 +16,7 @@ class SinkMonitor {
   explicit SinkMonitor(NodeContext& context);
 
   void receive_answer(const Origin& origin, const SinkProbe& probe);
-  void receive_observation(const Origin& origin, const SinkObservation& observation) {
-    observations_.at(origin.node.value) = {observation, origin.arrival};
-  }
+  void receive_observation(const Origin& origin, const SinkObservation& observation);
   void poll(VoterSet healthy_voters, std::optional<NodeId> leader);
   /// What observers in two racks agree on. One lossy observer thus excludes no sink.
   [[nodiscard]] const SinkObservation& get_verdict() const { return verdict_; }
@@ -45,6 +43,7 @@ class SinkMonitor {
   struct TimedObservation {
     SinkObservation observation;
     LocalTime time = kDistantPast;
+    Incarnation sender;
   };
 
   [[nodiscard]] bool is_prober(VoterSet healthy_voters, std::optional<NodeId> leader) const;

@@ -64,9 +64,9 @@ CUELOCK_SCHEMA(MemberMarker, state, round, promised_round, merged_round, has_sta
 CUELOCK_SCHEMA(MemberUpdate, sender, receiver, round, round_entry, state, permitted_index,
                is_repeat, sequence, requests_relay)
 CUELOCK_SCHEMA(MemberReport, id, round, promised_round, is_sealed, proposal, held, can_hold,
-               needs_era, has_started_era, asserted_epoch)
+               needs_era, has_started_era, asserted_epoch, has_waiting_player)
 CUELOCK_SCHEMA(SinkProbe, prober, sent_at)
-CUELOCK_SCHEMA(SinkObservation, silent_sinks)
+CUELOCK_SCHEMA(SinkObservation, silent_sinks, sent_at)
 CUELOCK_SCHEMA(Round, term, counter)
 CUELOCK_SCHEMA(ReleaseRequest, leader, round, sink_incarnation, reschedule_index, limit,
                decided_index, out_of_service, healthy_voters, sequence, logged_frame, sink_index,

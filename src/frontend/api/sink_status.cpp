@@ -120,8 +120,9 @@ std::vector<Alarm> list_pair_alarms(const ClusterStatus& status, NodeId node, co
       [](const SinkHealth& health) { return health.reachable && !health.is_working(); },
       "Running, but not presenting:",
       status.leader && !silent_members.empty()
-          ? fmt::format("The cluster waits for {}, which may still be presenting. Start that, or "
-                        "make sure that it is off and run `cuelock recover --force`.",
+          ? fmt::format("The cluster waits for {}, which may still be presenting. Start that. "
+                        "After a restart of the whole rig, the wait ends within seconds. "
+                        "Otherwise make sure that it is off and run `cuelock recover --force`.",
                         silent_members)
           : "A sink rejoins by itself once it has the show time and the cue log, and a majority of "
             "the "

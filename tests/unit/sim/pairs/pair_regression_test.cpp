@@ -63,6 +63,17 @@ TEST_F(PairRegressionTest, DelayedStatusOfAnEndedSinkIsIgnored) {
   }
 }
 
+TEST_F(PairRegressionTest, DelayedObservationsRaiseNoSuspicion) {
+  cluster_->get_network().add_fault(
+      voters_, voters_, {.fixed_delay = 700ms, .filter = is_message<SinkObservation>}, 100ms);
+  cluster_->get_host(get_witness()).pause_process(80ms);
+  advance_time(600ms);
+  auto expected_counts = simulation_->get_coverage().event_counts;
+  advance_time(300ms);
+  auto counts = simulation_->get_coverage().event_counts;
+  EXPECT_EQ(counts["sink_suspected"], expected_counts["sink_suspected"]);
+}
+
 TEST_F(PairRegressionTest, MemberRestoresASnapshotBeyondItsHold) {
   const auto sink = get_witness();
   ASSERT_THAT(send_request(make_cue()), is_acknowledged());
