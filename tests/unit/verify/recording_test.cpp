@@ -85,7 +85,7 @@ class RecordedShow : public testing::Test {
   TemporaryDirectory directory;
   ClusterConfig config =
       initialize_cluster(directory.get_path() / "cluster",
-                         {.surface_count = 2, .voter_count = 3, .asset_count = 2})
+                         {.surface_count = 2, .voter_count = 3, .sink_count = 1, .asset_count = 2})
           .value();
   SampleShow show{config.rig, make_digest_function()};
   DamageList damage;
