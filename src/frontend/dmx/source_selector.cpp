@@ -19,7 +19,8 @@ SourceSelector::Verdict SourceSelector::classify_packet(const DmxPacket& packet,
     if (is_same_source) last_arrival_ = kDistantPast;
     return Verdict::kIgnored;
   }
-  bool has_gap = !is_live;
+  // The other voters may have followed the new source all along.
+  bool has_gap = !is_live || !is_same_source;
   if (is_live && !is_same_source) {
     if (std::tie(packet.priority, last_.source_id) < std::tie(last_.priority, packet.source_id))
       return Verdict::kIgnored;

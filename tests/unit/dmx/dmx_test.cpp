@@ -69,7 +69,8 @@ TEST(SourceSelectorTest, FollowsThePriorityAndThenTheLowerId) {
   };
   EXPECT_EQ(classify_source(2, 100, 0ms), kAfterGap);
   EXPECT_EQ(classify_source(3, 100, 1ms), kIgnored);
-  EXPECT_EQ(classify_source(1, 100, 2ms), kContinuous);
+  EXPECT_EQ(classify_source(1, 100, 2ms), kAfterGap);
+  EXPECT_EQ(classify_source(3, 101, 3ms), kAfterGap);
   EXPECT_EQ(classify_source(3, 101, 3ms), kContinuous);
   EXPECT_EQ(classify_source(1, 100, 2500ms), kIgnored);
   EXPECT_EQ(classify_source(1, 100, 2503ms), kAfterGap);
