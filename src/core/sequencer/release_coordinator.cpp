@@ -227,11 +227,18 @@ void ReleaseCoordinator::manage_sink_round(const SinkEvidence& evidence) {
   }
   dark_surfaces_ = reports_.find_dark_surfaces(round);
   // Nobody has the time before an era starts, so the next round moves the late requests.
-  auto reschedule = starts_era ? Reschedule{release_index_}
-                               : make_reschedule(release_index_, miss_count_, get_stamp_inputs_());
+  auto reschedule = starts_era ? Reschedule{release_index_} : make_pair_reschedule();
   reschedule.is_release_unknown = seal->release_limit.has_value();
   reschedule.sinks = std::move(round);
   append_reschedule(std::move(reschedule));
+}
+
+Reschedule ReleaseCoordinator::make_pair_reschedule() const {
+  auto inputs = get_stamp_inputs_();
+  // The members hold only after the commit of the round, so this extends the budget by 3 hops.
+  inputs.sink_load.cutoff_advance += context_.round_trip * 3 / 4;
+  // A cue that is deferred twice still runs within 90 ms, unless a backoff skips a frame.
+  return make_reschedule(release_index_, miss_count_ - 1, inputs);
 }
 
 LogPosition ReleaseCoordinator::find_kept_position(const SealResult& seal,

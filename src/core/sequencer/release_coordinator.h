@@ -54,6 +54,7 @@ class ReleaseCoordinator {
   [[nodiscard]] LocalTime find_next_cutoff(const RoundInputs& inputs) const;
   [[nodiscard]] bool is_round_change_due(const RoundInputs& inputs);
   void manage_sink_round(const SinkEvidence& evidence);
+  [[nodiscard]] Reschedule make_pair_reschedule() const;
   /// The last entry that keeps its frame after the round of `inputs`.
   [[nodiscard]] LogPosition find_kept_position(const SealResult& seal,
                                                const RoundInputs& inputs) const;

@@ -1,6 +1,7 @@
 #include "sink/feed_forwarder.h"
 
 #include "model/hold_rule.h"
+#include "sink/release_publisher.h"
 
 namespace cuelock {
 namespace {
@@ -24,7 +25,7 @@ FeedForwarder::FeedForwarder(NodeContext& context, SinkLog& log, const Reference
       player_feed_(context, log.entries, surfaces, count_budget_surfaces(context.rig),
                    kBurstTickCount * count_budget_surfaces(context.rig)) {}
 
-void FeedForwarder::forward_entries(std::optional<std::size_t> slot) {
+void FeedForwarder::forward_entries(std::optional<std::size_t> side) {
   const auto& entries = log_.entries;
   const auto release = log_.store.get_release();
   // A sink that is catching up has nothing new. The others fetch whatever it skips.
@@ -55,7 +56,8 @@ void FeedForwarder::forward_entries(std::optional<std::size_t> slot) {
   std::vector<NodeId> players;
   surfaces_.visit_members([&](SurfaceId surface) {
     for (std::size_t index = 0; index < kSlotCount; ++index) {
-      if (slot.value_or(index) == index) players.push_back(context_.rig.get_player(surface, index));
+      const auto player = context_.rig.get_player(surface, index);
+      if (!side || side == find_serving_side(context_.rig, player)) players.push_back(player);
     }
   });
   player_feed_.publish_entries(std::move(players), release, find_due_time());

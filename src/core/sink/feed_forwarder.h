@@ -15,8 +15,8 @@ class FeedForwarder {
   FeedForwarder(NodeContext& context, SinkLog& log, const ReferenceClock& clock,
                 const LoadMonitor& load, const std::vector<SurfaceStatus>& surfaces);
 
-  /// Serves the players in `slot`, or all of the pair. Requires a running clock.
-  void forward_entries(std::optional<std::size_t> slot);
+  /// Serves the players of `side`, or all of the pair. Requires a running clock.
+  void forward_entries(std::optional<std::size_t> side);
   [[nodiscard]] LocalTime get_push_time() const { return push_time_; }
 
  private:

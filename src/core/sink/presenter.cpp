@@ -231,7 +231,7 @@ PairShare Presenter::get_pair_share() const {
   const auto index = context_.rig.get_sink_index(context_.id);
   const auto partner = context_.rig.get_sink(index ^ 1U);
   if (round.find_member(partner) == nullptr) return share;
-  share.slot = index % kSlotCount;
+  share.side = index % kSlotCount;
   // The witness learns each release first, and the arbiter has other work.
   const auto get_rank = [&](NodeId sink) {
     return std::tuple(sink == round.witness, sink != round.arbiter, sink);
@@ -244,7 +244,7 @@ void Presenter::update_players(const ReleaseDecision& decision) {
   if (log_.is_paired) {
     auto share = get_pair_share();
     if (is_fed_by_sinks(context_.rig)) {
-      forwarder_.forward_entries(share.slot);
+      forwarder_.forward_entries(share.side);
       share.push_time = forwarder_.get_push_time();
     }
     release_publisher_.set_share(share);

@@ -32,6 +32,16 @@ Duration get_timeout(const PlayerTable::Process& process) {
 
 }  // namespace
 
+std::size_t find_serving_side(const Rig& rig, NodeId player) {
+  const auto surface = rig.get_surface(player);
+  const auto shares_rack = [&](std::size_t slot, std::size_t side) {
+    return rig.get_rack(rig.get_player(surface, slot)) ==
+           rig.get_rack(rig.get_sink((2 * rig.surfaces[surface.value].pair) + side));
+  };
+  const bool is_crossed = (shares_rack(0, 1) || shares_rack(1, 0)) && !shares_rack(0, 0);
+  return rig.get_slot(player) ^ (is_crossed ? 1U : 0U);
+}
+
 ReleasePublisher::ReleasePublisher(NodeContext& context, const ReferenceClock& clock,
                                    const PlayerTable& players, const Switcher& switcher,
                                    UnheldEntries& unheld_entries, LoadMonitor& load)
@@ -97,8 +107,8 @@ void ReleasePublisher::announce_release(std::optional<ShowFrame> blocked_frame) 
           process->release >= release_)
         continue;
       is_announcement_needed_ = true;
-      if (share_.slot && share_.slot != rig.get_slot(player) && status.on_air && is_repairable &&
-          process->release >= previous_announced_release_)
+      if (share_.side && share_.side != find_serving_side(rig, player) && status.on_air &&
+          is_repairable && process->release >= previous_announced_release_)
         continue;
       auto& link = links_[player.value];
       if (link.release == release_ && link.send_time >= previous_render_start) continue;
@@ -155,8 +165,8 @@ void ReleasePublisher::request_reports(const ReleaseDecision& decision,
 LocalTime ReleasePublisher::get_hold_request_time(const PlayerTable::Process& process) const {
   const auto& link = links_[process.player.value];
   // The partner asks the players that it feeds, and they answer both sinks.
-  const bool is_second = is_fed_by_sinks(context_.rig) && share_.slot &&
-                         share_.slot != context_.rig.get_slot(process.player);
+  const bool is_second = is_fed_by_sinks(context_.rig) && share_.side &&
+                         share_.side != find_serving_side(context_.rig, process.player);
   return std::max(
       std::max(blocked_time_, share_.push_time) + (get_timeout(process) * (is_second ? 2 : 1)),
       link.awaits_report ? link.retry_time : kDistantPast);

@@ -11,7 +11,7 @@ namespace cuelock {
 struct PairShare {
   /// The players to which this sink announces. It serves the others only if they fall behind. Each
   /// surface thus hears from both sinks.
-  std::optional<std::size_t> slot;
+  std::optional<std::size_t> side;
   /// It sends the messages from the budget.
   bool sends_early_updates = true;
   /// The earliest frame for which it awaits a release or a close.
@@ -19,6 +19,10 @@ struct PairShare {
   /// When it last pushed entries to its players, which their holds answer.
   LocalTime push_time = kDistantPast;
 };
+
+/// 0 if the main of a whole pair serves `player`, and 1 for the backup. Each sink has one player of
+/// every surface, in its own rack if possible, so a rack's loss leaves each surface a served one.
+[[nodiscard]] std::size_t find_serving_side(const Rig& rig, NodeId player);
 
 /// Tells players the release, and asks for the holds and confirmations that the cue path awaits.
 /// Each message has the entries that its player has not held, if they fit one datagram.
