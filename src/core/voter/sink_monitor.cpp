@@ -15,6 +15,8 @@ constexpr Duration kMinSilentLag = 4ms;
 constexpr Duration kMaxSilentLag = 6ms;
 /// Applies while no other sink answers either.
 constexpr std::size_t kMaxUnansweredCount = 16;
+/// A sink that loses this many of the recent probes repairs a burst too slowly.
+constexpr std::size_t kMinLossCount = 3;
 constexpr Duration kLagWindow = 1s;
 /// A sink that falls silent again within the first time counts as silent until it has answered for
 /// the second. A single stall has no penalty, because the pair has no redundancy meanwhile.
@@ -49,7 +51,11 @@ bool SinkMonitor::is_silent(const Link& link) const {
   const auto limit = std::clamp(std::ranges::max(link.max_lags) + kSinkProbeInterval, kMinSilentLag,
                                 kMaxSilentLag);
   const auto& times = link.unanswered_times;
+  const auto is_lossless = [](const Link& other) {
+    return other.losses.none() && !other.is_silent;
+  };
   return times.size() >= kMaxUnansweredCount ||
+         (link.losses.count() >= kMinLossCount && std::ranges::any_of(links_, is_lossless)) ||
          (get_lag(link) >= limit && times.size() > 1 && times[1] <= answered_time_);
 }
 
@@ -59,7 +65,8 @@ void SinkMonitor::receive_answer(const Origin& origin, const SinkProbe& probe) {
   auto& times = link.unanswered_times;
   if (times.empty() || probe.sent_at < times.front()) return;
   link.max_lags[0] = std::max(link.max_lags[0], get_lag(link));
-  times.erase(times.begin(), std::ranges::upper_bound(times, probe.sent_at));
+  for (; !times.empty() && times.front() <= probe.sent_at; times.pop_front())
+    (link.losses <<= 1)[0] = times.front() < probe.sent_at;
   answered_time_ = std::max(answered_time_, probe.sent_at);
 }
 
@@ -123,7 +130,7 @@ void SinkMonitor::send_probes() {
   for (const auto sink : context_.rig.list_sinks()) {
     auto& link = links_[context_.rig.get_sink_index(sink)];
     if (sink != round.arbiter && sink != round.witness && get_lag(link) < Duration() &&
-        context_.now < link.probe_time + kSlowProbeInterval)
+        link.losses.none() && context_.now < link.probe_time + kSlowProbeInterval)
       continue;
     link.probe_time = context_.now;
     // The front stays, so that any later answer counts.
@@ -144,7 +151,8 @@ void SinkMonitor::observe_sinks() {
     const bool was_silent = std::exchange(link.is_silent, is_silent(link));
     if (link.is_silent && !was_silent)
       link.has_penalty = context_.now < link.recovery_time + kFlapInterval;
-    if (link.is_silent && link.unanswered_times.front() < context_.now - kRestartDuration)
+    if (link.is_silent && !link.unanswered_times.empty() &&
+        link.unanswered_times.front() < context_.now - kRestartDuration)
       link.has_penalty = true;
     if (was_silent) link.recovery_time = context_.now;
     if (link.is_silent || (link.has_penalty && context_.now < link.recovery_time + kFlapPenalty))

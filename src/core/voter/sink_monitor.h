@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <deque>
 
 #include "model/node.h"
@@ -28,6 +29,8 @@ class SinkMonitor {
     LocalTime probe_time = kDistantPast;
     /// The send times of the probes after the last answered one.
     std::deque<LocalTime> unanswered_times;
+    /// Bit i is set if the i-th probe before the last answered one was lost.
+    std::bitset<12> losses;
     bool is_silent = false;
     bool has_penalty = false;
     /// The end of the last silence.
