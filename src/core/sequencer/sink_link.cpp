@@ -13,6 +13,8 @@ constexpr Duration kIdleInterval = 20ms;
 constexpr int kResultTimeoutFactor = 3;
 /// A shorter silence can be one long step of the sink.
 constexpr Duration kMinRelayDelay = 8ms;
+/// The leader's own queue delays every sink at once, and each relay multiplies a sink's reports.
+constexpr Duration kPairBroadcastDelay = 50ms;
 constexpr std::size_t kMaxSendTimeCount = 64;
 
 }  // namespace
@@ -34,12 +36,14 @@ void SinkLink::send_request(ReleaseRequest request, bool awaiting_report) {
 
   std::vector<NodeId> destinations{context_.rig.get_sink(request.sink_index)};
   // By then a request and its copy are lost.
-  if (context_.now - unanswered_since_ >= std::max(2 * get_timeout(), kMinRelayDelay)) {
-    if (!std::exchange(relaying_, true)) context_.record_event("release_relayed");
+  const auto silence = context_.now - unanswered_since_;
+  const bool is_lost = silence >= std::max(2 * get_timeout(), kMinRelayDelay);
+  if (is_lost && !std::exchange(relaying_, true)) context_.record_event("release_relayed");
+  if (is_lost && (!context_.rig.has_sink_pairs() || silence >= kPairBroadcastDelay)) {
     for (const auto voter : context_.rig.list_nodes(Role::kVoter)) {
       if (voter != context_.id) destinations.push_back(voter);
     }
-  } else if (request.sealed_round || request.sink_round) {
+  } else if (is_lost || request.sealed_round || request.sink_round) {
     // Sinks may be in doubt, so a loss must cost no time.
     if (const auto relay = choose_relay(context_.rig, request.healthy_voters, context_.id,
                                         destinations.front(), request.sequence))
