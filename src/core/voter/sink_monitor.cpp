@@ -15,7 +15,7 @@ constexpr Duration kMinSilentLag = 4ms;
 constexpr Duration kMaxSilentLag = 6ms;
 /// Applies while no other sink answers either.
 constexpr std::size_t kMaxUnansweredCount = 16;
-/// A sink that loses this many of the recent probes repairs a burst too slowly.
+/// A sink with this many gaps in its recent answers repairs a burst too slowly.
 constexpr std::size_t kMinLossCount = 3;
 constexpr Duration kLagWindow = 1s;
 /// A sink that falls silent again within the first time counts as silent until it has answered for
@@ -65,8 +65,9 @@ void SinkMonitor::receive_answer(const Origin& origin, const SinkProbe& probe) {
   auto& times = link.unanswered_times;
   if (times.empty() || probe.sent_at < times.front()) return;
   link.max_lags[0] = std::max(link.max_lags[0], get_lag(link));
-  for (; !times.empty() && times.front() <= probe.sent_at; times.pop_front())
-    (link.losses <<= 1)[0] = times.front() < probe.sent_at;
+  // An outage or a change of the delay makes only one gap.
+  (link.losses <<= 1)[0] = times.front() < probe.sent_at;
+  times.erase(times.begin(), std::ranges::upper_bound(times, probe.sent_at));
   answered_time_ = std::max(answered_time_, probe.sent_at);
 }
 

@@ -29,8 +29,8 @@ class SinkMonitor {
     LocalTime probe_time = kDistantPast;
     /// The send times of the probes after the last answered one.
     std::deque<LocalTime> unanswered_times;
-    /// Bit i is set if the i-th probe before the last answered one was lost.
-    std::bitset<12> losses;
+    /// Bit i is set if a gap preceded the i-th answer before the last.
+    std::bitset<10> losses;
     bool is_silent = false;
     bool has_penalty = false;
     /// The end of the last silence.
