@@ -89,3 +89,56 @@ After a power loss, one absent sink left the whole rig dark until `cuelock recov
 
 A partition with players on both sides still ends the old picture after 3 s, which the operator used to decide. The two sinks then number their ticks in different eras.
 The simulator's display merges by tick number, and so reports the fenced sink's later ticks as blank. The test therefore stalls that sink.
+
+## The rack of a sink fails
+
+Simulator, slow network, 48 surfaces, two pairs, bursts of 200, 50 phases. No case had a blank tick. Worst cue in ms for the arbiter's and the witness's rack:
+
+| | Loses power | Is cut off | Flaps | Loses 20% | Phases above 90 ms at 20% |
+| --- | --- | --- | --- | --- | --- |
+| Before | 111, 76 | 83, 99 | 86, 85 | 106, 105 | 12 of 100 |
+| Three changes below, not measured apart | 84, 66 | 72, 66 | 82, 78 | 113, 105 | 9 of 100 |
+| A sink with 3 lost probes in 12 is silent | | | | 102, 102 | 3 of 200 |
+| With 3 gaps in 10 answers instead | | | | 91, 91 | 2 of 200 |
+
+- A sink served one slot, whatever its rack. After a rack's loss, some surfaces had no player that was both alive and fed.
+- A round left cues 5 ms until their cutoff, but its commit alone takes that long.
+- The backoff skipped a frame after the second miss, which is 100 ms in the worst phase.
+
+Counting lost probes took the reordering at the end of a delay for loss.
+
+## Separate machines again
+
+The questions: with the voters and sinks on the hosts that have the least steal time, does the tour rig meet its targets, and does a pair survive cuts?
+101 machines at MTU 1500, two cores each, round trip 3.1 to 3.6 ms. I chose 77 of the 100 by a test of 12 s. That helped little: the worst chosen voter or sink had 13 to 32% steal time in the runs at 48 surfaces.
+
+**The tour rig collapsed.** Four players shared a host. 1.9% of the cues were on time, a third were not acknowledged, 131 of 845 ticks had a blank surface, and the worst cue took 1.05 s.
+At 200 cues/s without bursts it was still 11%. Every sink handled 21,000 to 24,600 packets a second at any load, with 1.2 of its 2 cores busy, of which the program used 0.4.
+So these hosts, whose network is a tunnel in user space, saturate at about 42 µs a packet, twice the design's figure. At 700 cues/s, p50 / p99 in ms:
+
+| Stamped | Committed | Held by half | By 90% | By the last | Proposed | Acknowledged | Limit until proposed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 10.6 / 31 | 18.6 / 50 | 22.9 / 48 | 29.4 / 63 | 34.3 / 70 | 402 / 1,014 | 515 / 1,201 | 6.2 |
+
+Until 90% held, a sink received, computed, sent and waited for 12, 9, 12 and 66% of the time, and the leader for 15, 22, 11 and 52%. 74 surfaces were last at some time, one in 18%.
+Holds came in 34 ms, yet releases took 400: each of 20 exclusions a second ended the backoff, and each round needs new holds. That reset was my own change. A sink that keeps answering is now not silent, and only the exclusion
+of one that has not reported for 40 ms ends the backoff.
+
+The simulator shows the same collapse at 42 µs (`CUELOCK_LOAD_PACKET_US=42`, `TourTest`), and **that fix does not end it.** In one seed of 2 s:
+
+| 42 µs, with bursts of 512 | Cues that ran per second, before and after | Blank surface ticks |
+| --- | --- | --- |
+| 200 cues/s | 1,187; 1,155, with the worst at 959 and 379 ms | 189; 623 |
+| 1,400 cues/s | 74; 517 | 4,340; 7,034 |
+
+48 surfaces on the same machines, with that fix: 15 s of 200 cues/s, a burst per second and faders. The old build ran twice, the others once.
+
+| Build | Sinks | On time, % | Not acknowledged, of 6,000 | Defective ticks | Worst, ms | Longest time with one member, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before these changes | 4 | 29.5; 12.1 | 732; 1,912 | 212; 421 | 493; 986 | 1.3; 25.8 |
+| After | 4 | 19.6 | 55 | 28 | 297 | 0.4 |
+| After | 6 | 45.1 | 42 | 14 | 338 | 0.7 |
+| After; in 38 s two sinks cut off, one paused, then a rack cut off, for 2 s each | 6 | 41.6 | 113 of 15,200 | 52 | 260 | 2.3 |
+
+No fault darkened a pair, and no run had a split, rewound, skipped or wrong tick. The defects are as frequent with the faults as without.
+A plain stream was only 47% on time, against 96% on the first set, whose voters fed the players and had four cores. I did not separate the two causes.

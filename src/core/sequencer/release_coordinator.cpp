@@ -15,6 +15,8 @@ constexpr Duration kMaxLogLead = 2s;
 /// How long a silent member may stay while no cutoff is due, and a new one may wait for a pause.
 constexpr Duration kMaxExclusionDelay = 150ms;
 constexpr Duration kMaxAdmissionDelay = 50ms;
+/// A busy sink reports sooner.
+constexpr Duration kMinFailureDuration = 40ms;
 
 }  // namespace
 
@@ -222,7 +224,8 @@ void ReleaseCoordinator::manage_sink_round(const SinkEvidence& evidence) {
       context_.record_event("sink_admitted");
     } else if (member == nullptr && inputs.previous.find_member(sink) != nullptr) {
       context_.record_event("sink_excluded");
-      miss_count_ = 0;  // This round removes the cause of the misses.
+      // This round removes the cause of the misses. Under overload it would not.
+      if (context_.now - reports_.get_row(sink).time > kMinFailureDuration) miss_count_ = 0;
     }
   }
   dark_surfaces_ = reports_.find_dark_surfaces(round);
@@ -237,7 +240,7 @@ Reschedule ReleaseCoordinator::make_pair_reschedule() const {
   auto inputs = get_stamp_inputs_();
   // The members hold only after the commit of the round, so this extends the budget by 3 hops.
   inputs.sink_load.cutoff_advance += context_.round_trip * 3 / 4;
-  // A cue that is deferred twice still runs within 90 ms, unless a backoff skips a frame.
+  // A failed sink causes up to two misses. Those cues still run within 90 ms without a backoff.
   return make_reschedule(release_index_, miss_count_ - 1, inputs);
 }
 

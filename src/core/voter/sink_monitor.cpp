@@ -12,7 +12,9 @@ constexpr Duration kSlowProbeInterval = 8ms;
 /// The lag that makes a sink silent depends on its recent ones. The first value covers two lost
 /// probes. With the second, a new round still ends the doubt in time.
 constexpr Duration kMinSilentLag = 4ms;
-constexpr Duration kMaxSilentLag = 6ms;
+constexpr Duration kMaxArbiterLag = 6ms;
+/// A cue that waits for another member this long still runs within 90 ms.
+constexpr Duration kMaxMemberLag = 12ms;
 /// Applies while no other sink answers either.
 constexpr std::size_t kMaxUnansweredCount = 16;
 /// A sink with this many gaps in its recent answers repairs a burst too slowly.
@@ -43,13 +45,13 @@ SinkMonitor::SinkMonitor(NodeContext& context) : context_(context), links_(conte
 Duration SinkMonitor::get_lag(const Link& link) const {
   if (link.unanswered_times.empty() || answered_time_ < link.unanswered_times.front())
     return Duration::min();
-  return answered_time_ - link.unanswered_times.front();
+  // A sink that keeps answering late is busy. Its exclusion would double its partner's work.
+  return answered_time_ - std::max(link.unanswered_times.front(), link.answered_time);
 }
 
-bool SinkMonitor::is_silent(const Link& link) const {
-  // The sink has then had at least 2 further probes, whose answers could have ended the lag.
+bool SinkMonitor::is_silent(const Link& link, bool is_arbiter) const {
   const auto limit = std::clamp(std::ranges::max(link.max_lags) + kSinkProbeInterval, kMinSilentLag,
-                                kMaxSilentLag);
+                                is_arbiter ? kMaxArbiterLag : kMaxMemberLag);
   const auto& times = link.unanswered_times;
   const auto is_lossless = [](const Link& other) {
     return other.losses.none() && !other.is_silent;
@@ -68,7 +70,7 @@ void SinkMonitor::receive_answer(const Origin& origin, const SinkProbe& probe) {
   // An outage or a change of the delay makes only one gap.
   (link.losses <<= 1)[0] = times.front() < probe.sent_at;
   times.erase(times.begin(), std::ranges::upper_bound(times, probe.sent_at));
-  answered_time_ = std::max(answered_time_, probe.sent_at);
+  link.answered_time = answered_time_ = std::max(answered_time_, probe.sent_at);
 }
 
 void SinkMonitor::receive_observation(const Origin& origin, const SinkObservation& observation) {
@@ -149,7 +151,9 @@ void SinkMonitor::observe_sinks() {
   for (std::size_t index = 0; index < links_.size(); ++index) {
     auto& link = links_[index];
     if (is_window_over) link.max_lags = {Duration(), link.max_lags[0]};
-    const bool was_silent = std::exchange(link.is_silent, is_silent(link));
+    const bool was_silent =
+        std::exchange(link.is_silent,
+                      is_silent(link, context_.rig.get_sink(index) == context_.sink_round.arbiter));
     if (link.is_silent && !was_silent)
       link.has_penalty = context_.now < link.recovery_time + kFlapInterval;
     if (link.is_silent && !link.unanswered_times.empty() &&

@@ -35,6 +35,8 @@ class SinkMonitor {
     bool has_penalty = false;
     /// The end of the last silence.
     LocalTime recovery_time = kDistantPast;
+    /// `answered_time_` when its last answer arrived.
+    LocalTime answered_time = kDistantPast;
     /// The greatest lag in the current and the previous window.
     std::array<Duration, 2> max_lags{};
   };
@@ -51,7 +53,7 @@ class SinkMonitor {
 
   [[nodiscard]] bool is_prober(VoterSet healthy_voters, std::optional<NodeId> leader) const;
   [[nodiscard]] Duration get_lag(const Link& link) const;
-  [[nodiscard]] bool is_silent(const Link& link) const;
+  [[nodiscard]] bool is_silent(const Link& link, bool is_arbiter) const;
   void send_probes();
   void observe_sinks();
   void update_verdict();
