@@ -142,3 +142,5 @@ The simulator shows the same collapse at 42 µs (`CUELOCK_LOAD_PACKET_US=42`, `T
 
 No fault darkened a pair, and no run had a split, rewound, skipped or wrong tick. The defects are as frequent with the faults as without.
 A plain stream was only 47% on time, against 96% on the first set, whose voters fed the players and had four cores. I did not separate the two causes.
+With 40 µs a packet and noise (30 stalls a second on voters and sinks, 10 on players; 3 seeds of 4 s), the simulator has 64 and 75% on time with 4 and 6 sinks feeding the players, and 71 and 78% with the voters feeding them.
+Without noise a stream is 100% on time there, but its release takes 15 ms at the median, which leaves little for a stall. That setting, not 20 µs, is the one to tune in.
