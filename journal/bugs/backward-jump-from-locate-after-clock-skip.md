@@ -7,7 +7,6 @@
 **Cause.** Until the source had been read rolling in the new era, a lead of under 3 s counted as the
 [skip of the clock](timecode-cue-repeats-after-long-clock-skip.md).
 
-**Fix.** If the source has stood at or beyond the end of that sequence, rolling from before it is a backward jump. A locate to an earlier position proves
-nothing, because after a skip a plain stop looks like one.
+**Fix.** [A new era ends the sequence, and its first reading locates](../timecode-eras.md).
 
-**Test.** `ChaseInterruptionTest.BackwardJumpFromALocateBeyondAClockSkipRepeatsTheCue`, seen to fail without the fix.
+**Test.** `ChaseEraTest.ShortBackwardJumpDuringTheOutageRepeatsTheCue`.

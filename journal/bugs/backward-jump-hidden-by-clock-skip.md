@@ -1,4 +1,4 @@
-# Open: a short backward jump during a power loss arms no cue again
+# A short backward jump during a power loss armed no cue again
 
 **Found by** the simulator (seeds 60052533 and 80002598).
 
@@ -13,11 +13,6 @@ at 5.151 s, with its clock 0.15 s behind. The source jumps back by 1.6 s at 5.20
 of that era. The start at index 228 moves the origin by 88 frames and begins at offset 219556, after cue 38 (offset 219551). That cue ran in frame 293, and
 does not run in frame 381. The leader knows only that the era is new, not how far it skipped, so the whole 3 s can hide a jump. The README had said 2 s.
 
-**Tests.** `KnownBugChaseTest.ShortBackwardJumpDuringAPowerLossRepeatsTheCue` and `...BackwardJumpBeforeTheFirstReadingOfAnEraRepeatsTheCue`, with a jump
-of 2.5 s after presentation has resumed, are expected failures.
+**Fix.** [A new era ends the sequence, and its first reading locates](../timecode-eras.md).
 
-**Why no exact fix exists.** No node reads the source during the outage, and only the wall clocks measure its length. A jump of 1 s with right wall clocks
-gives the nodes the same disks, clocks and readings as no jump, an outage that is 1 s shorter, and wall clocks that gained 1 s. The cue must run
-again in the first case and must not in the second. Trusting the wall clocks would choose the other error; that was not tried.
-An era whose hosts have not rebooted could tell the leader that it skipped nothing, which would fix the second seed. That changes the clock protocol,
-and was not tried either.
+**Tests.** `ChaseEraTest.ShortBackwardJumpDuringTheOutageRepeatsTheCue` and `BackwardJumpBeforeTheFirstReadingAfterACrashRepeatsTheCue`.

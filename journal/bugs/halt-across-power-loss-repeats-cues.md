@@ -1,4 +1,4 @@
-# A halt of the timecode that spans a power loss repeats the cues that ran early (open)
+# A halt of the timecode that spanned a power loss repeated the cues that ran early
 
 **Found by** an independent model tester of the last repairs, on real processes, in 2 of 2 runs.
 
@@ -8,7 +8,6 @@
 **Cause.** By reading, the standing source is over 300 ms behind the skipped sequence, so it counts as a locate and
 [not as a halt](halt-after-clock-skip-repeats-cues.md). The skip and the halt together exceed 3 s, which makes the roll a backward jump.
 
-**State.** No fix was tried. The cues have already run when the source is read, so the only alternative is the one that the long skip rejects: to leave them
-early, with a picture that is ahead until the source catches up.
+**Fix.** [A new era ends the sequence, and its first reading locates](../timecode-eras.md).
 
-**Test.** `KnownBugChaseTest.HaltThatSpansAPowerLossRepeatsNoCue`.
+**Test.** `ChaseEraTest.SourceThatHaltedInTheOutageLocatesAndContinues`.

@@ -6,7 +6,6 @@ The 7 cues that had run early in the [skip of the show clock](timecode-cue-repea
 **Cause.** A source continues from a halt only if the sequence has overrun it by at most 300 ms plus the lead. The overrun included the cues that had run
 early, up to 3 s ahead, so the duration of the halt counted as a backward jump.
 
-**Fix.** The overrun is measured from the frame in which the sequence ended.
+**Fix.** [A new era ends the sequence, and its first reading locates](../timecode-eras.md).
 
-**Tests.** `ChaseInterruptionTest.HaltWithinTheLeadOfAClockSkipRepeatsNoCue`, seen to fail without the fix.
-`BackwardJumpFromAHaltWithinTheLeadOfAClockSkipRepeatsTheCue` shows that a real jump still arms the cue.
+**Test.** `ChaseInterruptionTest.HaltWithinTheLeadOfAClockSkipRepeatsNoCue`.

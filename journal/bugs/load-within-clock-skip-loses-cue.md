@@ -1,4 +1,4 @@
-# Open in part: a cue that a load adds just after a power loss can miss its timecode
+# A cue that a load added just after a power loss missed its timecode
 
 **Found by** the simulator (seeds 40018154, 41018287 and 60091444).
 
@@ -8,18 +8,8 @@ trigger was about 1 s ahead never ran. Its state appeared at the next start or j
 **Cause.** The [skip of the show clock](timecode-cue-repeats-after-long-clock-skip.md) had taken the sequence up to 3 s past the source.
 The update or start after a load began at that offset, so the new cue counted as before the position.
 
-**Fix.** They now begin after the last step that really ran, or at the source's position if that is later. The three seeds pass.
+**Fix.** [A new era ends the sequence, and its first reading locates](../timecode-eras.md).
 
-**Tests.** `ChaseInterruptionTest.CueThatALoadAddsWithinTheLeadOfAClockSkipRuns` and `...RunsAfterAnArm`, both seen to fail without the fix.
+Beginning after the last step that had run still lost a cue before that step. Letting the load restart the chase changed running chains.
 
-**Open.** The added cue still does not run if another cue of its list, on the same or a later frame, has already run early in the skip.
-Seeds 72016867 and 72025272 showed this in a later sweep. A disarm and an arm give its state.
-`KnownBugChaseTest.CueThatALoadAddsBeforeACueThatRanEarlyRuns` is an expected failure.
-
-If the two cues play on one layer, no fix can run each once and end with the later clip. For cues on different layers, an anchor would have to
-carry steps before its first offset, which changes the log format, playback and the verifier. That was not built. Two attempts were:
-
-| Attempt | How it failed |
-| --- | --- |
-| Begin at the source's position | It [repeated the cues that had run early](timecode-cue-rearmed-after-running-early.md). |
-| Let such a load restart the chase, which restores the added cue's state | In two scenarios the clip appeared, but the load changed a running chain, and brought back the clips that a Stop had removed. |
+**Tests.** `ChaseEraTest.CueThatALoadAddsBeforeACueOfTheSkippedFramesRuns` and `ChaseInterruptionTest.CueThatALoadAddsWithinTheLeadOfAClockSkipRuns`.

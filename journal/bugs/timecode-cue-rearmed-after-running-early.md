@@ -9,8 +9,7 @@ omitted cues.
 
 **Fix.** A start is dated no later than its own frame, and an update begins
 [after the last step that ran](load-within-clock-skip-loses-cue.md). The first stricter checker also failed seed 17, where two skips added up to over 3 s during a later
-sequence. That is the [open bug](timecode-cue-repeats-after-long-clock-skip.md), so its exemption covers later
-sequences too.
+sequence. [Eras](../timecode-eras.md) have since removed that case.
 
-**Test.** `LaterPowerLossesAndALoadRepeatNoCueThatRanEarly` in `tests/unit/sim/timecode/chase_interruption_test.cpp`. A unit test of
+**Test.** `LaterPowerLossesAndALoadRepeatNoCue` in `tests/unit/sim/timecode/chase_interruption_test.cpp`. A unit test of
 the wrong date went with the field that it tested.

@@ -19,8 +19,6 @@ constexpr Duration kMaxJitterStep = 25ms + kTimingAllowance;
 constexpr int kJitterFrameCount = 32;
 /// 100 ms and two frames at 24 fps. A shorter step may be no jump, so the cues that it passes run.
 constexpr Duration kMinJump = 190ms;
-/// Up to this skip of the show clock, a cue that has run early is not armed again.
-constexpr Duration kDocumentedEraLead = 3s;
 constexpr Duration kDocumentedHysteresis = 3ms;
 
 /// `difference` between two times of day, by the shorter way around midnight.
@@ -33,6 +31,8 @@ class RepetitionChecker {
  public:
   void observe_anchor(const Anchor& anchor, FrameRate frame_rate) {
     if (!anchor.is_rolling()) return;
+    if (anchor.type == AnchorType::kUpdate && anchor.era != anchor_.era)
+      throw Violation("an update continues a timecode sequence in another era");
     const auto delay = frame_rate.get_frame_start(anchor.origin_frame) -
                        frame_rate.get_frame_start(anchor_.origin_frame);
     // A start that counts from another midnight reuses the offsets.
@@ -150,8 +150,7 @@ void TimecodeChecker::collect_sample(SourceHistory& source, Sample sample, Globa
 void TimecodeChecker::observe_tick(const ClosedTick& tick) {
   const auto previous_origin = std::exchange(clock_origin_, cluster_.get_show_time(GlobalTime()));
   if (const auto previous = std::exchange(last_tick_, tick.tick)) {
-    if (clock_origin_ - previous_origin > kMaxJitterStep)
-      skips_.push_back({*previous, tick.tick, clock_origin_ - previous_origin});
+    if (clock_origin_ - previous_origin > kMaxJitterStep) skips_.push_back({*previous, tick.tick});
     return;
   }
   // Until the first tick, Cluster::get_show_time lacks its offset.
@@ -217,18 +216,15 @@ void TimecodeChecker::collect_executions(const verify::LogInterpreter& interpret
       if (!due->operation->anchor) continue;
       chains.observe_step(due->operation->list, *due->step);
       repetitions[due->operation->list].observe_step(due->operation->list, *due->step);
-      const auto start_frame = execution->logged->stamped.received_frame + 1;
       executions_[{due->operation->list, due->step->cue_number}].push_back(
           {execution->frame, due->step,
-           merge_skips(start_frame, execution->frame).excess > Duration(), start_frame});
+           has_skip_between(execution->logged->stamped.received_frame + 1, execution->frame)});
     } else if (const auto* operation = execution->operation;
                operation != nullptr && operation->anchor) {
       repetitions[operation->list].observe_anchor(*operation->anchor, evidence.rig.frame_rate);
       anchors_[operation->list][execution->frame] = *operation->anchor;
       if (operation->anchor->type != AnchorType::kUpdate)
         restarts_[operation->list].insert(execution->frame);
-      if (operation->anchor->type == AnchorType::kStart)
-        start_frames_[operation->list].insert(execution->logged->stamped.received_frame + 1);
     }
   }
   using enum TransportVerb;
@@ -270,39 +266,10 @@ const Show* TimecodeChecker::find_chased_show(ShowFrame frame) const {
   return std::prev(next)->second;
 }
 
-TimecodeChecker::ClockSkip TimecodeChecker::merge_skips(ShowFrame first, ShowFrame last) const {
-  ClockSkip merged;
-  for (const ClockSkip& skip : skips_) {
-    if (first < skip.next_tick && skip.previous_tick < last)
-      merged = {skip.previous_tick, skip.next_tick, merged.excess + skip.excess};
-  }
-  return merged;
-}
-
-Duration TimecodeChecker::sum_later_skips(const std::string& list, const CueRun& run,
-                                          ShowFrame trigger_frame) {
-  // A sequence runs until the frame of the next start, which a later skip cannot advance.
-  const auto& frames = start_frames_[list];
-  const auto next_start = frames.upper_bound(run.start_frame);
-  const auto decided_frame =
-      next_start == frames.end() ? run.frame : std::min(run.frame, *next_start - 1);
-  const FrameRate rate = cluster_.get_rig().frame_rate;
-  Duration sum{};
-  for (const ClockSkip& skip : skips_) {
-    if (skip.previous_tick < decided_frame || trigger_frame < skip.next_tick) continue;
-    const auto remainder = rate.get_frame_start(skip.next_tick) - rate.get_frame_start(run.frame);
-    sum += std::clamp(remainder, Duration(), skip.excess);
-  }
-  return sum;
-}
-
-bool TimecodeChecker::may_repeat_after_skip(const std::string& list, const CueRun& run) {
-  const auto& frames = start_frames_[list];
-  const auto counts_as_jump = [&](ShowFrame start, ShowFrame next_start) {
-    return merge_skips(start, next_start).excess + kMaxJitterStep >= kDocumentedEraLead;
-  };
-  return run.follows_skip && std::adjacent_find(frames.find(run.start_frame), frames.end(),
-                                                counts_as_jump) != frames.end();
+bool TimecodeChecker::has_skip_between(ShowFrame first, ShowFrame last) const {
+  return std::ranges::any_of(skips_, [&](const ClockSkip& skip) {
+    return first < skip.next_tick && skip.previous_tick < last;
+  });
 }
 
 bool TimecodeChecker::is_uninterrupted(const CueList& list, ShowTime first, ShowTime last) {
@@ -346,9 +313,8 @@ void TimecodeChecker::check_repetitions(const CueList& list, const ShowCue& cue)
       std::ranges::count_if(source.steps, [&](Timecode position) {
         return is_near_dropped_label(position, list.timecode_rate) && precedes_trigger(position);
       });
-  const auto run_count = std::ranges::count_if(
-      executions_[{list.name, cue.number}],
-      [&](const CueRun& run) { return !may_repeat_after_skip(list.name, run); });
+  const auto run_count =
+      std::ranges::count(executions_[{list.name, cue.number}], false, &CueRun::follows_skip);
   if (run_count > pass_count) {
     throw Violation("cue {} of list {} ran {} times, but timecode could pass it only {} times",
                     cue.number, list.name, run_count, pass_count);
@@ -362,10 +328,11 @@ void TimecodeChecker::check_frame(const CueList& list, const ShowCue& cue, const
       rounding_error + kTimingAllowance +
       (sample.has_drifted ? std::min(rounding_error, kDocumentedHysteresis) : Duration());
   std::vector<std::int64_t> errors_us;
-  bool ran_ahead = false;
   bool ran_in_chain = false;
-  for (const CueRun& run : executions_[{list.name, cue.number}]) {
-    const auto& [frame, step, follows_skip, start_frame] = run;
+  const auto due_frame = rate.get_frame_at(sample.start);
+  for (const auto& [frame, step, follows_skip] : executions_[{list.name, cue.number}]) {
+    // A sample of the outage still has the time of the era that has ended.
+    if (follows_skip && !has_skip_between(due_frame, due_frame + 2)) continue;
     // ResolutionChecker has checked the offset. Its rounding depends on the day.
     const auto offset_time =
         rate.get_frame_start(ShowFrame(step->offset_frames)).time_since_epoch();
@@ -373,11 +340,6 @@ void TimecodeChecker::check_frame(const CueList& list, const ShowCue& cue, const
         sample.start +
         wrap_difference(offset_time - sample.timecode.get_elapsed_time(), sample.timecode.rate);
     const auto error = rate.get_frame_start(frame) - due_time;
-    const auto lead = -error - sum_later_skips(list.name, run, rate.get_frame_at(sample.start));
-    if (follows_skip && lead >= 100ms && lead < kDocumentedEraLead + max_error) {
-      ran_ahead = true;
-      continue;
-    }
     if (step->trigger != ChainTrigger{cue.number, step->offset_frames}) {
       // A chain of an earlier show stands in for the trigger only on the trigger's own frame.
       ran_in_chain =
@@ -386,13 +348,13 @@ void TimecodeChecker::check_frame(const CueList& list, const ShowCue& cue, const
       errors_us.push_back(error / 1us);
     }
   }
-  if (errors_us.empty() && (ran_ahead || ran_in_chain)) return;
+  if (errors_us.empty() && ran_in_chain) return;
   if (errors_us.size() != 1 || errors_us[0] * 1us > max_error ||
       -errors_us[0] * 1us > max_error + sample.jitter_delay) {
     throw Violation(
         "cue {} of list {} was due in frame {} of steady timecode, but ran at [{}] us from its "
         "trigger",
-        cue.number, list.name, rate.get_frame_at(sample.start).value, fmt::join(errors_us, ", "));
+        cue.number, list.name, due_frame.value, fmt::join(errors_us, ", "));
   }
 }
 

@@ -12,7 +12,8 @@ namespace cuelock::sim {
 /// cue runs again only after a backward jump to a position before it. While timecode is steady, the
 /// chase is armed and no fault is recent, the chase does not restart, and each cue runs once, on
 /// its exact frame. After drift, the anchor may be up to 3 ms further from the source. A fault that
-/// does not restart the chase moves no cue either.
+/// does not restart the chase moves no cue either. What a sequence runs after a skip of the show
+/// clock does not count as a run of the cue, and no anchor may continue that sequence.
 class TimecodeChecker final : public Observer {
  public:
   explicit TimecodeChecker(Cluster& cluster) : cluster_(cluster) { cluster.add_observer(*this); }
@@ -37,17 +38,14 @@ class TimecodeChecker final : public Observer {
   struct CueRun {
     ShowFrame frame;
     const Step* step = nullptr;
-    /// Its sequence was ahead of the source, because the show clock had skipped since its start.
+    /// The show clock has skipped since the start of its sequence.
     bool follows_skip = false;
-    /// When the leader made the start of its sequence.
-    ShowFrame start_frame;
   };
 
   /// An era that advanced the show clock by more than its outage.
   struct ClockSkip {
     ShowFrame previous_tick;
     ShowFrame next_tick;
-    Duration excess{};
   };
 
   struct StoppedFrame {
@@ -83,14 +81,7 @@ class TimecodeChecker final : public Observer {
 
   void collect_executions(const verify::LogInterpreter& interpreter,
                           const std::map<LogIndex, Show>& shows);
-  /// The skips between two frames as one, with an `excess` of 0 if there is none.
-  [[nodiscard]] ClockSkip merge_skips(ShowFrame first, ShowFrame last) const;
-  /// The show time between `run` and `trigger_frame` that was skipped after the log had decided
-  /// `run`. It moves the frame of the trigger, but does not make the run earlier.
-  [[nodiscard]] Duration sum_later_skips(const std::string& list, const CueRun& run,
-                                         ShowFrame trigger_frame);
-  /// The conditions of journal/bugs/timecode-cue-repeats-after-long-clock-skip.md.
-  [[nodiscard]] bool may_repeat_after_skip(const std::string& list, const CueRun& run);
+  [[nodiscard]] bool has_skip_between(ShowFrame first, ShowFrame last) const;
   void check_repetitions(const CueList& list, const ShowCue& cue);
   /// Adds `sample` if the source has been steady since a time without a recent fault.
   void collect_sample(SourceHistory& source, Sample sample, GlobalTime time) const;
@@ -113,8 +104,6 @@ class TimecodeChecker final : public Observer {
   std::map<std::string, std::map<ShowFrame, Anchor>> anchors_;
   /// By list: the frames of its anchors, except updates.
   std::map<std::string, std::set<ShowFrame>> restarts_;
-  /// By list: the frames in which the leader made its starts.
-  std::map<std::string, std::set<ShowFrame>> start_frames_;
   /// From each frame on; null while the chase is paused or disarmed.
   std::multimap<ShowFrame, const Show*> chased_shows_;
 };

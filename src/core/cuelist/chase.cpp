@@ -15,8 +15,6 @@ constexpr Duration kMaxInterruption = 1h;
 /// Exceeds the noise of the estimate, so a source halfway between two frames is not trimmed back
 /// and forth.
 constexpr Duration kTrimHysteresis = 3ms;
-/// After a power loss, the show clock advances by the outage and by up to this much more.
-constexpr Duration kMaxEraLead = 3s;
 /// Exceeds the age that the last frame of a reader can have while it counts as rolling.
 constexpr Duration kMaxReadingAge = 500ms;
 /// In ShowCue::get_cost: what one anchor carries, and how far the anchors stay ahead.
@@ -118,13 +116,21 @@ struct ListChase {
       const auto anchor =
           make_anchor(error < kMaxStopDistance ? AnchorType::kStop : AnchorType::kLocate,
                       get_first_cycle_time());
-      if (last && !chasing && last->position == anchor.position) return std::nullopt;
+      if (last && !chasing && last->position == anchor.position && !is_ended_by_era())
+        return std::nullopt;
       return anchor;
     }
     const bool can_update = last && chasing && last->has_whole_chains;
     if (source.state == TimecodeState::kRolling && (!can_update || error >= min_jump))
       return is_reading_outdated() ? std::nullopt : std::optional(choose_start());
     return last && can_update ? choose_update(*last) : std::nullopt;
+  }
+
+  /// Whether a new era has ended the sequence, and the source has not been read since.
+  [[nodiscard]] bool is_ended_by_era() const {
+    const auto& change = state.source_change;
+    return change && change->type == AnchorType::kStop && state.ended_sequence &&
+           state.ended_sequence->era != change->era;
   }
 
   /// Whether the source's last frame is no later than the reading of the last logged start, jump or
@@ -141,33 +147,13 @@ struct ListChase {
   /// A sequence runs past a halt of its source until the stop anchor takes effect.
   [[nodiscard]] bool continues_from_halt(const Anchor& previous) const {
     const auto& stop = state.anchor;
-    if (!stop || stop->type != AnchorType::kStop) return false;
+    if (!stop || stop->type != AnchorType::kStop || previous.era != era) return false;
     const auto advance =
         label_time - get_confirmation_time() - get_label_time(stop->position, list.timecode_rate);
     const auto offset = make_anchor(AnchorType::kStart, get_source_time(previous)).first_offset;
-    const auto overrun_frames = std::min(previous.end_offset, state.halt_offset) - offset;
-    return advance >= round_to_days(advance, list.timecode_rate) && previous.end_offset > offset &&
+    const auto overrun_frames = previous.end_offset - offset;
+    return advance >= round_to_days(advance, list.timecode_rate) && overrun_frames > 0 &&
            overrun_frames <= frame_rate.count_frames(kMaxStopDistance) + inputs.rig.lead_frames;
-  }
-
-  /// Whether the source has stood at a position that the ended sequence `previous` did not reach.
-  [[nodiscard]] bool is_located_beyond(const Anchor& previous) const {
-    const auto& locate = state.anchor;
-    if (!locate || locate->type != AnchorType::kLocate) return false;
-    const auto distance =
-        get_label_time(locate->position, list.timecode_rate) -
-        frame_rate.get_frame_start(ShowFrame(previous.end_offset)).time_since_epoch();
-    return distance >= round_to_days(distance, list.timecode_rate);
-  }
-
-  [[nodiscard]] bool is_backward_jump(const Anchor& previous) const {
-    if (continues_from_halt(previous)) return false;
-    // Until the source is read in a new era, a skip of the show clock looks like a backward jump.
-    const bool has_rolled_through_outage =
-        previous.era != era && !is_located_beyond(previous) &&
-        (state.is_chasing() ||
-         previous.end_offset > frame_rate.get_frame_at(era) - previous.origin_frame);
-    return -get_lead(previous) >= (has_rolled_through_outage ? kMaxEraLead : min_jump);
   }
 
   /// Whether the sequence of `last` has a trigger or a step of a chain at or after `offset`.
@@ -181,9 +167,14 @@ struct ListChase {
   [[nodiscard]] Anchor choose_start() const {
     auto start = make_anchor(AnchorType::kStart, get_first_cycle_time());
     const auto& previous = state.is_chasing() ? state.anchor : state.ended_sequence;
-    if (!previous || is_backward_jump(*previous)) return start;
-
+    if (!previous) return start;
     auto continued = make_anchor(AnchorType::kStart, get_source_time(*previous));
+    if (const auto lag = -get_lead(*previous); lag >= min_jump && !continues_from_halt(*previous)) {
+      // A skip of the show clock locates like a jump, but it keeps the cues of the day before.
+      const bool keeps_cycle = previous->era != era && lag < kMaxInterruption &&
+                               state.start_show_index == start.show_index;
+      return keeps_cycle ? continued : start;
+    }
     if (state.is_chasing() && is_armed_from(*previous, continued.first_offset)) {
       // The sequence runs until the frame of the next anchor, which a Reschedule can defer. So this
       // update removes its steps from the new position on, and the start follows when the frame of
@@ -194,7 +185,7 @@ struct ListChase {
               .first_offset = continued.first_offset,
               .end_offset = continued.first_offset,
               .show_index = previous->show_index,
-              .era = previous->era};
+              .era = era};
     }
     const auto reached_offset = state.is_chasing() ? state.reached_offset : previous->end_offset;
     const auto passed_frames = reached_offset - continued.first_offset;
@@ -216,7 +207,6 @@ struct ListChase {
     const bool drifted =
         source.state == TimecodeState::kRolling && abs(get_lead(last)) >= min_drift;
     if (!drifted) anchor.origin_frame = last.origin_frame;
-    if (source.state != TimecodeState::kRolling) anchor.era = last.era;
     if (last.show_index != anchor.show_index || last.media_version != anchor.media_version) {
       anchor.first_offset = std::min(
           last.end_offset, std::max(frame - anchor.origin_frame, state.executed_end_offset));
@@ -225,7 +215,7 @@ struct ListChase {
     anchor.first_offset = last.end_offset;
     if (needs_page(anchor)) return anchor;
     anchor.end_offset = last.end_offset;
-    return drifted || anchor.era != last.era ? std::optional(anchor) : std::nullopt;
+    return drifted ? std::optional(anchor) : std::nullopt;
   }
 
   [[nodiscard]] Schedule load_schedule(const Anchor& anchor) const {
@@ -294,15 +284,21 @@ std::vector<ResolvedOperation> Chase::make_anchors(const TimecodeTracker& tracke
       std::exchange(schedules_key_, key) != key)
     schedules_.clear();
 
+  bool has_era_ended = false;
   for (const auto& [name, state] : inputs.transport.lists) {
     auto anchor = state.anchor;
     if (!anchor || !anchor->is_rolling()) continue;
     const auto* list = inputs.show.find_list(name);
     anchor->keeps_chains = list == nullptr || list->timecode_source.empty();
-    if (!anchor->keeps_chains && !tracker.is_lost(list->timecode_source)) continue;
+    // An origin is a frame of one era's clock. In another era it says nothing about the source.
+    if (!anchor->keeps_chains && anchor->era == era && !tracker.is_lost(list->timecode_source))
+      continue;
+    has_era_ended |= anchor->era != era;
     anchor->type = AnchorType::kStop;
+    anchor->era = era;
     operations.push_back({.verb = TransportVerb::kAnchor, .list = name, .anchor = anchor});
   }
+  if (has_era_ended) return operations;
   std::set<std::string_view> jumping_sources;
   for (const auto& list : inputs.show.get_show().lists) {
     const auto source = tracker.get_estimate(list.timecode_source);

@@ -33,10 +33,7 @@ void end_sequence(ListState& list, ShowFrame frame) {
   auto& anchor = list.anchor;
   if (!anchor) return;
   update_reached_offset(list, frame);
-  if (anchor->is_rolling()) {
-    list.ended_sequence.emplace(*anchor).end_offset = list.reached_offset;
-    list.halt_offset = frame - anchor->origin_frame + 1;
-  }
+  if (anchor->is_rolling()) list.ended_sequence.emplace(*anchor).end_offset = list.reached_offset;
   anchor->type = AnchorType::kStop;
   list.armed_steps.clear();
 }

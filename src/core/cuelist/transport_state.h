@@ -21,8 +21,6 @@ struct ListState {
   std::optional<Anchor> source_change;
   /// The last timecode sequence that ended, with its `reached_offset` as `end_offset`.
   std::optional<Anchor> ended_sequence;
-  /// The offset after the frame in which it ended. After a clock skip, `end_offset` can be later.
-  std::int64_t halt_offset = 0;
   /// The sequence has passed the triggers below this one, even if a trim has moved it back since.
   std::int64_t reached_offset = 0;
   /// The steps of the sequence that had not run at its last anchor. It may include a few that the

@@ -91,7 +91,7 @@ struct Anchor {
   std::optional<std::int64_t> resume_offset;
   /// Set in the stop of a list that a load has removed. The triggered steps continue as a chain.
   bool keeps_chains = false;
-  /// The ClockBound::era in which the source was last read at this origin.
+  /// The ClockBound::era in which the leader made it. A sequence does not continue in another.
   ShowTime era;
 
   [[nodiscard]] bool is_rolling() const { return type <= AnchorType::kUpdate; }

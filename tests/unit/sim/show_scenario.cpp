@@ -46,12 +46,25 @@ Reply ShowScenario::send_sink_command(SinkVerb verb, NodeId player) {
   return attempt.reply.value();
 }
 
+void ShowScenario::cycle_power(Duration outage, Duration wall_clock_step) {
+  era_end_ticks_.push_back(last_tick_);
+  cut_power(nodes_);
+  for (const auto node : nodes_) cluster_->get_host(node).step_wall_clock(wall_clock_step);
+  advance_time(outage);
+  start_nodes(nodes_);
+}
+
 ShowScenario::Playback ShowScenario::compute_playback() const {
   const ReleasedLog log(*cluster_);
   verify::ReferenceTimeline timeline(log.evidence, log.interpreter);
   Playback playback;
   while (const auto execution = timeline.execute_next(last_tick_)) {
     if (!execution->due_step || execution->due_step->step->cue_number.empty()) continue;
+    const auto is_era_end = [&](ShowFrame tick) {
+      return execution->logged->stamped.received_frame <= tick && tick < execution->frame;
+    };
+    if (execution->due_step->operation->anchor && std::ranges::any_of(era_end_ticks_, is_era_end))
+      continue;
     playback.cue_numbers.push_back(execution->due_step->step->cue_number);
     playback.cue_frames.push_back(execution->frame);
   }

@@ -16,7 +16,8 @@ class ShowScenario : public Scenario {
  protected:
   /// What the log yields at the last tick. TearDown verifies that the players presented the same.
   struct Playback {
-    /// Of the list cues that ran, in order.
+    /// Of the list cues that ran, in order. A timecode sequence counts up to the last tick before
+    /// `cycle_power`, because the first reading of the next era replaces its later steps.
     std::vector<std::string> cue_numbers;
     std::vector<ShowFrame> cue_frames;
     /// Of the layers of surface 0.
@@ -35,12 +36,17 @@ class ShowScenario : public Scenario {
   Reply send_transport(TransportVerb verb, const std::string& cue_number = {});
   Reply send_action(Action action);
   Reply send_sink_command(SinkVerb verb, NodeId player = {});
+  /// Of the whole rig.
+  void cycle_power(Duration outage = {}, Duration wall_clock_step = {});
 
   [[nodiscard]] Playback compute_playback() const;
   [[nodiscard]] ShowStatus get_show_status() const { return get_status(get_leader()).show.value(); }
   [[nodiscard]] std::size_t get_playhead() const {
     return get_show_status().lists.at(0).playhead_index;
   }
+
+ private:
+  std::vector<ShowFrame> era_end_ticks_;
 };
 
 }  // namespace cuelock::sim

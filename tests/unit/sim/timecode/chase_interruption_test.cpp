@@ -1,9 +1,6 @@
 // The timecode chase beside other lists, transport commands, show loads and media switches.
 
-#include <gtest/gtest-spi.h>
-
 #include <numeric>
-#include <set>
 
 #include "sim/show_scenario.h"
 
@@ -78,6 +75,17 @@ class ChaseInterruptionTest : public ShowScenario {
   [[nodiscard]] std::int64_t get_clip_offset(std::size_t layer) const {
     const auto position = compute_playback().positions.at(layer);
     return position == kEmpty ? kEmpty : last_tick_ - origin_ - position;
+  }
+
+  /// No cue has run twice, and all have run from `kFirstCueAfterRestart` on. Those that the source
+  /// passed while it was not read only have their state restored.
+  void expect_dense_song_since_restart() const {
+    constexpr std::size_t kFirstCueAfterRestart = 90;
+    std::vector<std::size_t> numbers;
+    for (const auto& number : compute_playback().cue_numbers) numbers.push_back(std::stoul(number));
+    EXPECT_EQ(std::ranges::adjacent_find(numbers, std::greater_equal()), numbers.end());
+    EXPECT_EQ(numbers.end() - std::ranges::find(numbers, kFirstCueAfterRestart),
+              kDenseCueCount - kFirstCueAfterRestart + 1);
   }
 
   std::optional<TimecodeSource> source_;
@@ -490,33 +498,27 @@ TEST_F(ChaseInterruptionTest, SourceThatContinuesFromAHaltOnACueDoesNotRepeatIt)
   EXPECT_EQ(get_clip_offset(0), 60);
 }
 
-TEST_F(ChaseInterruptionTest, LaterPowerLossesAndALoadRepeatNoCueThatRanEarly) {
+TEST_F(ChaseInterruptionTest, LaterPowerLossesAndALoadRepeatNoCue) {
   load_dense_song();
   roll_from(0, 1500ms);
   for (int loss_count = 0; loss_count < 5; ++loss_count) {
-    cut_power(nodes_);
-    start_nodes(nodes_);
+    cycle_power();
     advance_time(400ms);
   }
   load_dense_song();
   advance_time(8s);
-  const auto numbers = compute_playback().cue_numbers;
-  EXPECT_EQ(std::set(numbers.begin(), numbers.end()).size(), kDenseCueCount);
-  EXPECT_EQ(numbers.size(), kDenseCueCount);
+  expect_dense_song_since_restart();
 }
 
-TEST_F(ChaseInterruptionTest, SecondClockSkipDoesNotAddToTheLeadOfACueThatHasRun) {
+TEST_F(ChaseInterruptionTest, SecondClockSkipRepeatsNoCue) {
   load_dense_song();
   roll_from(0, 1500ms);
   for (const auto node : nodes_) cluster_->get_host(node).step_wall_clock(1400ms);
   for (const auto duration : {500ms, 8000ms}) {
-    cut_power(nodes_);
-    start_nodes(nodes_);
+    cycle_power();
     advance_time(duration);
   }
-  const auto numbers = compute_playback().cue_numbers;
-  EXPECT_EQ(std::set(numbers.begin(), numbers.end()).size(), kDenseCueCount);
-  EXPECT_EQ(numbers.size(), kDenseCueCount);
+  expect_dense_song_since_restart();
 }
 
 class LongLeadChaseTest : public ChaseInterruptionTest {
@@ -538,21 +540,17 @@ class LongLeadChaseTest : public ChaseInterruptionTest {
   }
 };
 
-TEST_F(LongLeadChaseTest, ClockSkipOverTheFrameOfAReleasedStartDoesNotAddToTheLeadOfACue) {
+TEST_F(LongLeadChaseTest, ClockSkipOverTheFrameOfAReleasedStartRepeatsNoCue) {
   load_dense_song();
   roll_from(0, 1500ms);
   for (const auto node : nodes_) cluster_->get_host(node).step_wall_clock(600ms);
-  cut_power(nodes_);
-  start_nodes(nodes_);
+  cycle_power();
   advance_until([&] { return count_released_starts() == 2; }, 1s);
   // The old sequence still has most of the 400 ms lead to run.
   advance_time(50ms);
-  cut_power(nodes_);
-  start_nodes(nodes_);
+  cycle_power();
   advance_time(8s);
-  const auto numbers = compute_playback().cue_numbers;
-  EXPECT_EQ(std::set(numbers.begin(), numbers.end()).size(), kDenseCueCount);
-  EXPECT_EQ(numbers.size(), kDenseCueCount);
+  expect_dense_song_since_restart();
 }
 
 /// Sends the leader the reports of readers that TimecodeSource cannot imitate.
@@ -604,19 +602,15 @@ TEST_F(TimecodeReaderTest, SourceNameMayDifferInLetterCase) {
   EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1"));
 }
 
-TEST_F(ChaseInterruptionTest, CueThatRanEarlyDoesNotRunAgainIfTheSourceIsReadLate) {
+TEST_F(ChaseInterruptionTest, SourceThatIsReadLateAfterAClockSkipRepeatsNoCue) {
   load_dense_song();
   roll_from(0, 1500ms);
-  cut_power(nodes_);
   source_->cut_signal();
-  advance_time(200ms);
-  start_nodes(nodes_);
+  cycle_power(200ms);
   advance_time(1800ms);
   source_->roll_from(make_song_position(105));
   advance_time(8s);
-  const auto numbers = compute_playback().cue_numbers;
-  EXPECT_EQ(std::set(numbers.begin(), numbers.end()).size(), kDenseCueCount);
-  EXPECT_EQ(numbers.size(), kDenseCueCount);
+  expect_dense_song_since_restart();
 }
 
 TEST_F(ChaseInterruptionTest, ShortBackwardJumpAfterAnEraWithoutASkipRepeatsTheCue) {
@@ -658,10 +652,9 @@ TEST_F(ChaseInterruptionTest, NewLeaderIgnoresAReaderThatMissedAStop) {
 TEST_F(ChaseInterruptionTest, CueThatALoadAddsWithinTheLeadOfAClockSkipRuns) {
   load_list(make_song({30, 150, 66}));
   roll_from(0, 1500ms);
-  cut_power(nodes_);
-  start_nodes(nodes_);
+  cycle_power();
   advance_time(400ms);
-  ASSERT_THAT(compute_playback().cue_numbers, ElementsAre("1", "3"));
+  ASSERT_THAT(compute_playback().cue_numbers, ElementsAre("1"));
   load_list(make_song({30, 150, 66, 75}));
   advance_time(4s);
   const auto playback = compute_playback();
@@ -669,22 +662,10 @@ TEST_F(ChaseInterruptionTest, CueThatALoadAddsWithinTheLeadOfAClockSkipRuns) {
   EXPECT_EQ(playback.positions[3] - playback.positions[1], 150);
 }
 
-TEST_F(ChaseInterruptionTest, CueThatALoadAddsWithinTheLeadRunsIfNoCueRanEarly) {
-  load_list(make_song({30, 150}));
-  roll_from(0, 1500ms);
-  cut_power(nodes_);
-  start_nodes(nodes_);
-  advance_time(400ms);
-  load_list(make_song({30, 150, 75}));
-  advance_time(4s);
-  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "3", "2"));
-}
-
 TEST_F(ChaseInterruptionTest, CueThatALoadAddsWithinTheLeadOfAClockSkipRunsAfterAnArm) {
   load_list(make_song({30, 150}));
   roll_from(0, 1500ms);
-  cut_power(nodes_);
-  start_nodes(nodes_);
+  cycle_power();
   advance_time(400ms);
   ASSERT_THAT(send_request(make_transport(kDisarmChase)), is_acknowledged());
   load_list(make_song({30, 150, 75}));
@@ -693,51 +674,17 @@ TEST_F(ChaseInterruptionTest, CueThatALoadAddsWithinTheLeadOfAClockSkipRunsAfter
   EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "3", "2"));
 }
 
-TEST_F(ChaseInterruptionTest, BackwardJumpFromALocateBeyondAClockSkipRepeatsTheCue) {
-  load_list(make_song({75}));
-  roll_from(0, 1500ms);
-  cut_power(nodes_);
-  source_->cut_signal();
-  start_nodes(nodes_);
-  advance_time(400ms);
-  source_->stand_at(make_song_position(300), true);
-  advance_time(200ms);
-  ASSERT_THAT(compute_playback().cue_numbers, ElementsAre("1"));
-  roll_from(60, 1s);
-  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "1"));
-}
-
-TEST_F(ChaseInterruptionTest, BackwardJumpFromAHaltWithinTheLeadOfAClockSkipRepeatsTheCue) {
-  load_list(make_song({80}));
-  roll_from(0, 1500ms);
-  cut_power(nodes_);
-  start_nodes(nodes_);
-  advance_time(400ms);
-  ASSERT_THAT(compute_playback().cue_numbers, ElementsAre("1"));
-  const auto position = source_->get_position();
-  source_->stand_at(position, true);
-  advance_time(600ms);
-  source_->roll_from(position.add_frames(-15));
-  advance_time(200ms);
-  EXPECT_EQ(get_clip_offset(0), kEmpty);
-  advance_time(2s);
-  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "1"));
-}
-
 TEST_F(ChaseInterruptionTest, HaltWithinTheLeadOfAClockSkipRepeatsNoCue) {
   load_dense_song();
   roll_from(0, 1500ms);
-  cut_power(nodes_);
-  start_nodes(nodes_);
+  cycle_power();
   advance_time(400ms);
   const auto position = source_->get_position();
   source_->stand_at(position, true);
   advance_time(600ms);
   source_->roll_from(position);
   advance_time(8s);
-  const auto numbers = compute_playback().cue_numbers;
-  EXPECT_EQ(std::set(numbers.begin(), numbers.end()).size(), kDenseCueCount);
-  EXPECT_EQ(numbers.size(), kDenseCueCount);
+  expect_dense_song_since_restart();
 }
 
 class DenseChaseTest : public ChaseInterruptionTest {
@@ -771,85 +718,9 @@ TEST_F(DenseChaseTest, StepBeyondTheArmedTriggersRunsOnceAcrossADeferredPause) {
 TEST_F(DenseChaseTest, StepBeyondTheArmedTriggersRunsOnceAcrossAClockSkip) {
   load_song_with_follow(60);
   roll_from(22, 130ms);
-  cut_power(nodes_);
-  advance_time(400ms);
-  start_nodes(nodes_);
+  cycle_power(400ms);
   advance_time(3s);
   EXPECT_EQ(std::ranges::count(compute_playback().cue_numbers, "4"), 1);
-}
-
-using KnownBugChaseTest = ChaseInterruptionTest;
-
-TEST_F(KnownBugChaseTest, CueThatRanEarlyAfterALongClockSkipDoesNotRunAgain) {
-  load_dense_song();
-  roll_from(0, 1500ms);
-  cut_power(nodes_);
-  for (const auto node : nodes_) cluster_->get_host(node).step_wall_clock(10s);
-  start_nodes(nodes_);
-  advance_time(8s);
-  const auto numbers = compute_playback().cue_numbers;
-  EXPECT_EQ(std::set(numbers.begin(), numbers.end()).size(), kDenseCueCount);
-  constexpr auto kJournalFile = "journal/bugs/timecode-cue-repeats-after-long-clock-skip.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(numbers.size(), kDenseCueCount) << kJournalFile, kJournalFile);
-}
-
-TEST_F(KnownBugChaseTest, CueThatALoadAddsBeforeACueThatRanEarlyRuns) {
-  load_list(make_song({30, 150, 78}));
-  roll_from(0, 1500ms);
-  cut_power(nodes_);
-  start_nodes(nodes_);
-  advance_time(400ms);
-  ASSERT_THAT(compute_playback().cue_numbers, ElementsAre("1", "3"));
-  load_list(make_song({30, 150, 78, 75}));
-  advance_time(4s);
-  auto numbers = compute_playback().cue_numbers;
-  const auto run_count = std::erase(numbers, "4");
-  EXPECT_THAT(numbers, ElementsAre("1", "3", "2"));
-  constexpr auto kJournalFile = "journal/bugs/load-within-clock-skip-loses-cue.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_count, 1) << kJournalFile, kJournalFile);
-}
-
-TEST_F(KnownBugChaseTest, ShortBackwardJumpDuringAPowerLossRepeatsTheCue) {
-  load_list(make_song({42}));
-  roll_from(0, 1500ms);
-  cut_power(nodes_);
-  source_->roll_from(make_song_position(24));
-  start_nodes(nodes_);
-  advance_time(4s);
-  const auto numbers = compute_playback().cue_numbers;
-  ASSERT_THAT(numbers, testing::Contains("1"));
-  constexpr auto kJournalFile = "journal/bugs/backward-jump-hidden-by-clock-skip.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(numbers.size(), 2) << kJournalFile, kJournalFile);
-}
-
-TEST_F(KnownBugChaseTest, BackwardJumpBeforeTheFirstReadingOfAnEraRepeatsTheCue) {
-  load_list(make_song({45}));
-  roll_from(0, 3500ms);
-  kill_nodes(nodes_);
-  start_nodes(nodes_);
-  advance_until([&] { return muted_; }, 1s);
-  source_->roll_from(make_song_position(30));
-  advance_time(4s);
-  const auto numbers = compute_playback().cue_numbers;
-  ASSERT_THAT(numbers, testing::Contains("1"));
-  constexpr auto kJournalFile = "journal/bugs/backward-jump-hidden-by-clock-skip.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(numbers.size(), 2) << kJournalFile, kJournalFile);
-}
-
-TEST_F(KnownBugChaseTest, HaltThatSpansAPowerLossRepeatsNoCue) {
-  load_dense_song();
-  roll_from(0, 1500ms);
-  cut_power(nodes_);
-  const auto position = source_->get_position();
-  source_->stand_at(position, true);
-  start_nodes(nodes_);
-  advance_time(2s);
-  source_->roll_from(position);
-  advance_time(8s);
-  const auto numbers = compute_playback().cue_numbers;
-  ASSERT_EQ(std::set(numbers.begin(), numbers.end()).size(), kDenseCueCount);
-  constexpr auto kJournalFile = "journal/bugs/halt-across-power-loss-repeats-cues.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(numbers.size(), kDenseCueCount) << kJournalFile, kJournalFile);
 }
 
 using ListEditTest = ShowScenario;
