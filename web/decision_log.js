@@ -39,7 +39,10 @@ export class DecisionLog {
       this.#addRow(decision);
       const { verb, status, reason, list, cue_number } = decision;
       if (verb === "start_performance" && status !== "refused") this.#decisionsByCue.clear();
-      if (FIRING_VERBS.has(verb ?? "") && reason !== "duplicate_go" && reason !== "unknown_cue") {
+      const selectsNoCue = ["duplicate_go", "console_not_followed", "unknown_cue"].includes(
+        reason ?? "",
+      );
+      if (FIRING_VERBS.has(verb ?? "") && !selectsNoCue) {
         this.#decisionsByCue.set(`${list}\n${cue_number}`, decision);
       }
     }

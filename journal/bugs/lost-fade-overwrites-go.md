@@ -1,4 +1,4 @@
-# A backup console's late fade stays on the next cue's clip (open)
+# A backup console's late fade stays on the next cue's clip
 
 **Found by** the model that changed the duplicate filter, with random sequences of GOs, Starts, Stops and fades that lose one message: 7 of 150 ended wrongly.
 
@@ -7,7 +7,9 @@ By reading, a seek or pause does the same.
 
 **Cause.** Only a play or stop counts as [undoing a GO](backup-stop-undoes-go.md).
 
-**Tests.** The expected failure `KnownBugConsoleOrderTest.LostFadeDoesNotApplyToTheClipOfTheNextGo`, and
+**Fix.** The group [follows one console](../console-groups.md), so the fade is skipped and reported.
+
+**Tests.** `ConsoleOrderTest.LostFadeDoesNotApplyToTheClipOfTheNextGo`, and
 `ConsoleOrderTest.FadeThatOnlyTheBackupSendsDoesNotLetItsCopyFire` for the regressions below.
 
 **Failed attempt.** Any action counted that sets a property that the cue sets. None of the 150 sequences then ended wrongly, but an independent model tester

@@ -1,4 +1,4 @@
-# A grouped GO that its console's next GO overtook fired again (partly open)
+# A grouped GO that its console's next GO overtook fired again
 
 **Found by** an independent model tester's check of recorded requests: 3 of 191 fired GOs of a group under random faults, of which two were examined.
 
@@ -14,16 +14,13 @@ the consoles jumped back, or a lost Start of a utility cue.
 **Rejected by analysis.** Firing the main console's 18 again repairs the final state, but both cues still run twice. It also
 breaks the mirror case, in which the main console's retry is the late one.
 
-**Tests.** `ConsoleGroupTest.CopyThatItsConsolesNextGoOvertookDoesNotFire`, `ConsoleOrderTest.OvertakenCopyDoesNotFireAfterBothConsolesSentTheNextGo`,
-and the controls `CopyThatCannotBeARetryFiresAfterALostGoOfALaterCue`, `CopyFiresAfterALostGoFromWhichItJumpsBack`,
-`CopyFiresAfterALostStartOfALaterCue` and `CopyFiresAfterALostGoOfALaterCueAndALostStop`.
-
-**Open, with no fix in the voters.** The voters receive main 17, backup 18, backup 17 in two histories:
+**No merge is exact.** The voters receive main 17, backup 18, backup 17 in two histories:
 
 1. The consoles sent 17 and then 18, and the backup's 17 was overtaken. The copy must not fire.
 2. They sent 18 and then 17, and the main console's 18 was lost or late. The copy must fire.
 
-Requests have no sequence number, so any rule gets one wrong. For consecutive cues of a console with request ids, which retries, the rule takes 1.
-History 2 then ends on 18, as in release 91e9335; that is the cost of this fix. Otherwise it takes 2, so the earlier cue stays if the overtaking GO
-skips a cue, or if the network swaps two OSC or MSC GOs. A copy that its console's Stop has overtaken fires for the same reason.
-`KnownBugConsoleOrderTest` shows both errors.
+Requests have no sequence number, so any merge gets one wrong.
+
+**Now.** The group [follows one console](../console-groups.md). The backup's 18 and 17 are both refused. In history 1 the main console
+then fires 18; in history 2 an alarm names it. The tests are `ConsoleOrderTest.GoThatOvertakesItsConsolesCopyFiresOnceAndRaisesNoAlarm`
+and `CommandThatTheFollowedConsoleLostIsReported`.

@@ -4,8 +4,8 @@
 
 namespace cuelock::sim {
 
-/// Throws Violation if a duplicate was accepted, or if a request was refused as a duplicate that
-/// is none. `shows` is ResolutionChecker::get_shows.
+/// Throws Violation if a duplicate, or a request of a console that could not take over, was
+/// accepted, or if another request was refused as one. `shows` is ResolutionChecker::get_shows.
 void check_duplicate_gos(const verify::LogInterpreter& interpreter,
                          const std::map<LogIndex, Show>& shows, const Rig& rig);
 

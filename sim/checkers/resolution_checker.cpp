@@ -140,13 +140,8 @@ void ResolutionChecker::check_command(const TransportCommand& command,
     throw Violation("its verbs differ from those of the request");
   }
   for (std::size_t index = 0; index < command.operations.size(); ++index) {
-    TransportOperation operation = command.operations[index];
+    const TransportOperation& operation = command.operations[index];
     const ResolvedOperation& resolved = resolution.operations[index];
-    // `check_duplicate_gos` requires that this GO is an undone copy, and has its original's cue.
-    if (logged.stamped.target_index != LogIndex()) {
-      operation.list = select_list(get_show(), operation.list, operation.cue_number).name;
-      operation.cue_number = resolved.cue_number;
-    }
     if (operation.verb == TransportVerb::kStopCue && anchors_.contains(resolved.list))
       cue_stop_frames_[resolved.list][resolved.cue_number] = logged.stamped.assigned_frame;
     update_chase_state(operation.verb);

@@ -14,6 +14,9 @@ constexpr Duration kHandoverTimeout = 12ms;
 /// A leader waits for 5 s before it hands over to a rack that has lost the leadership.
 constexpr Duration kMaxHandoverDelay = 5s + kRecoveryTimeout;
 
+/// docs/operating/cue-lists.md, "Duplicate GO": the longest wait of a console that takes over.
+constexpr Duration kMaxTakeoverWait = 1s;
+
 /// No operation may follow the fourth go to or back of one command.
 bool exceeds_restore_limit(const Request& request) {
   const auto* command = std::get_if<TransportCommand>(&request.command);
@@ -145,6 +148,7 @@ void TimingChecker::check_handover(NodeId leader) {
 }
 
 void TimingChecker::observe_event(NodeId node, std::string_view name) {
+  if (name == "console_request_held") hold_times_.insert(cluster_.get_time());
   if (name == "placement_handover") check_handover(node);
   if (!rig_.is_sink(node) || rig_.has_sink_pairs()) return;
   if (name == "backfill_started") {
@@ -293,14 +297,20 @@ void TimingChecker::check_cue_deadline(const Attempt& attempt) const {
   const auto& reply = *attempt.reply;
   using enum RefusalReason;
   // These refusals are checked against the final log.
-  if (std::ranges::count(std::array{kUnknownAsset, kUnknownCue, kEndOfList, kDuplicateGo},
-                         reply.reason) > 0)
+  if (std::ranges::count(
+          std::array{kUnknownAsset, kUnknownCue, kEndOfList, kDuplicateGo, kConsoleNotFollowed},
+          reply.reason) > 0)
     return;
   if (reply.reason == kEarlierGoRefused && overlaps_refused_command(cluster_, attempt)) return;
   if (reply.reason == kScheduleFull && exceeds_restore_limit(attempt.request)) return;
-  const auto due_frame =
-      std::max(reply.requested_frame,
-               cluster_.get_show_frame(attempt.sent_at + kTransitAllowance) + rig_.lead_frames);
+  // `check_duplicate_gos` checks the least wait of a request that the leader has held.
+  const auto hold_time = hold_times_.lower_bound(attempt.sent_at);
+  const auto wait = hold_time != hold_times_.end() && *hold_time <= attempt.sent_at + kCommitTimeout
+                        ? kMaxTakeoverWait + (2 * rig_.frame_rate.get_period())
+                        : Duration();
+  const auto due_frame = std::max(
+      reply.requested_frame,
+      cluster_.get_show_frame(attempt.sent_at + kTransitAllowance + wait) + rig_.lead_frames);
   if (reply.status == ReplyStatus::kAcknowledged && reply.assigned_frame <= due_frame) return;
   if (reply.reason == RefusalReason::kTooLate &&
       due_frame > reply.requested_frame + attempt.request.max_delay_frames) {

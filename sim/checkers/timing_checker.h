@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <unordered_map>
 
@@ -61,6 +62,8 @@ class TimingChecker final : public Observer {
   Cluster& cluster_;
   const Rig& rig_;
   GlobalTime handover_time_{-kForever};
+  /// When a leader held the request of a console that its group does not follow.
+  std::set<GlobalTime> hold_times_;
   GlobalTime last_tick_time_;
   GlobalTime last_presentation_time_;
   /// The release that the sink restored from a player, and whether it still lacks the other

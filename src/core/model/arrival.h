@@ -18,6 +18,8 @@ struct Arrival {
   /// the backlog's last byte.
   bool has_earlier_input = false;
   bool has_later_input = false;
+  /// It starts playback, and may have arrived before or after a stop from another socket.
+  bool is_order_unknown = false;
 
   /// The arrival that orders a write to an output register, so that a late copy is not a new write.
   [[nodiscard]] Arrival date_from_issue() const {

@@ -10,7 +10,8 @@
 
 namespace cuelock {
 
-/// For an MSC input of one voter. Its copies may belong to other consoles, so GoFilter finds them.
+/// For an MSC input of one voter. Its copies may belong to other consoles; ConsoleFilter finds
+/// them.
 inline constexpr std::string_view kBroadcastIdPrefix = "msc-broadcast-";
 /// For `control.broadcast_addresses`. BroadcastFilter finds these copies.
 inline constexpr std::string_view kSharedOscIdPrefix = "osc-shared-";

@@ -37,14 +37,14 @@ struct StampedRequest {
   /// Provisional until the entry is released: a later Reschedule may move it.
   ShowFrame assigned_frame;
   SurfaceSet skipped_surfaces;
-  /// The cue that a Cancel removes, or the entry that caused kDuplicateGo, kBroadcastCopy or
-  /// kEarlierGoRefused.
+  /// The cue that a Cancel removes, or the entry that caused kDuplicateGo, kBroadcastCopy,
+  /// kConsoleNotFollowed or kEarlierGoRefused.
   LogIndex target_index;
   /// The frame of a Cancel's target. With kDuplicateGo, the last frame of a voter failure. With
   /// another refusal of a resolved command, the frame of that refusal.
   ShowFrame target_frame;
   /// Set for a TransportCommand, unless it was refused before it could be resolved. A duplicate
-  /// GO has one, with only its list and cue, if GoFilter::is_ambiguous.
+  /// GO has one, with only its list and cue, if it is ambiguous.
   std::shared_ptr<const Resolution> resolution;
   /// Set for a Cue that changes a layer on which some cue of a list has an auto-follow.
   bool affects_follows = false;

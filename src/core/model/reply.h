@@ -49,6 +49,7 @@ enum class RefusalReason : std::uint8_t {
   kAssetIndexConflict = 21,   ///< It gives another name to an asset index that is in use.
   kShowChanged = 22,          ///< The Request::expected_show_index of a show part differs.
   kBroadcastCopy = 23,        ///< Another voter has submitted the same datagram.
+  kConsoleNotFollowed = 24,   ///< The followed console of its group has continued without it.
 
   // Not final: decided by one voter before it forwarded the request.
   kNoQuorum = 128,

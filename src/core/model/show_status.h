@@ -80,6 +80,8 @@ struct ShowStatus {
   std::vector<TimecodeStatus> timecode_sources;
   /// The last GO, if it was refused for a reason other than being a duplicate. It raises an alarm.
   std::optional<Decision> refused_go;
+  /// The last recent command of a grouped console that no other console has run in its place.
+  std::optional<Decision> skipped_command;
   /// Set by the daemon, which has the configuration.
   InputMismatches input_mismatches;
   /// No immediate request has started playback since the last panic.

@@ -39,20 +39,31 @@ std::size_t Sequencer::stamp_requests(const ForwardedRequests& requests,
   std::size_t action_count = 0;
   std::string_view payloads = requests.payloads;
   for (const auto size : requests.sizes) {
-    auto request = decode_request_bytes(payloads.substr(0, size));
+    const auto bytes = payloads.substr(0, size);
+    auto request = decode_request_bytes(bytes);
     payloads.remove_prefix(size);
     if (const auto* cue = std::get_if<Cue>(&request.command)) action_count += cue->actions.size();
-    if (state_machine_.find_record(hash_bytes_wide(request.request_id), requests.scope) == nullptr)
-      append_request(std::move(request), requests, inputs);
+    if (state_machine_.find_record(hash_bytes_wide(request.request_id), requests.scope) != nullptr)
+      continue;
+    if (takeover_queue_.has_console(request.console)) {
+      takeover_queue_.add_request(std::move(request), requests, inputs);
+      continue;
+    }
+    auto operation = stamp_request(std::move(request), requests, inputs);
+    if (const auto* refused = std::get_if<RefusedRequest>(&operation);
+        refused != nullptr && refused->refusal.reason == RefusalReason::kConsoleNotFollowed &&
+        TakeoverQueue::can_hold(refused->stamped.request)) {
+      takeover_queue_.add_request(decode_request_bytes(bytes), requests, inputs);
+    } else {
+      append_request(std::move(operation));
+    }
   }
   for (auto& successors : reorder_buffer_.complete_requests(requests))
     batcher_.requeue_requests(std::move(successors));
   return action_count;
 }
 
-void Sequencer::append_request(Request request, const ForwardedRequests& source,
-                               const StampInputs& inputs) {
-  auto operation = stamp_request(std::move(request), source, inputs);
+void Sequencer::append_request(Operation operation) {
   const auto* refused = std::get_if<RefusedRequest>(&operation);
   // A refusal is final, so it must not rest on reports that have merely not arrived yet. Later
   // requests do not wait for the switch.
@@ -105,6 +116,7 @@ void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters,
     const auto inputs = get_stamp_inputs();
     batcher_.take_batch([&](const auto& requests) { return stamp_requests(requests, inputs); });
   }
+  if (is_accepting() && !takeover_queue_.empty()) takeover_queue_.poll(get_stamp_inputs());
   coordinator_.poll(commit_index, healthy_voters, sink_evidence);
 }
 

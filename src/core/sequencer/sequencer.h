@@ -4,6 +4,7 @@
 #include "sequencer/release_coordinator.h"
 #include "sequencer/reorder_buffer.h"
 #include "sequencer/request_batcher.h"
+#include "sequencer/takeover_queue.h"
 
 namespace cuelock {
 
@@ -38,7 +39,7 @@ class Sequencer {
   void observe_health(VoterSet healthy_voters);
   /// Returns the number of actions in the plain cues that it has decoded.
   std::size_t stamp_requests(const ForwardedRequests& requests, const StampInputs& inputs);
-  void append_request(Request request, const ForwardedRequests& source, const StampInputs& inputs);
+  void append_request(Operation operation);
 
   NodeContext& context_;
   VoterStore& store_;
@@ -50,6 +51,8 @@ class Sequencer {
   RequestBatcher batcher_{context_, store_.get_log()};
   Chase chase_;
   ReorderBuffer reorder_buffer_{context_};
+  TakeoverQueue takeover_queue_{
+      context_, [this](Operation operation) { append_request(std::move(operation)); }};
 
   /// By voter, the last time at which it was healthy, or the start of the term.
   std::vector<LocalTime> healthy_times_ = std::vector(context_.rig.voter_count, context_.now);

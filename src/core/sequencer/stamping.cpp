@@ -136,44 +136,38 @@ Resolution resolve_cue_number(const TransportOperation& operation, const ShowInp
             resolution ? resolution->operations.front().cue_number : ""}}};
 }
 
-/// If `stamped` is a copy that fires its original's cue again, this sets `numbered_go` to that GO.
-std::optional<Refusal> refuse_duplicate(StampedRequest& stamped,
-                                        std::optional<Command>& numbered_go,
-                                        const ForwardedRequests& source,
-                                        const StampInputs& inputs) {
-  const auto show_inputs = inputs.state_machine.get_show_inputs();
-  const auto& filter = inputs.state_machine.get_state().go_filter;
-  const bool may_be_retry = can_be_retried(stamped.request);
-  auto failure_frame = may_be_retry ? inputs.voter_failure_frame : ShowFrame();
-  auto duplicate =
-      filter.find_original(stamped, show_inputs.show, failure_frame, source.uncertainty_frames);
+/// If `stamped` is a late copy, this sets its `target_frame`.
+std::optional<ConsoleFilter::Rejection> filter_console(StampedRequest& stamped,
+                                                       const ForwardedRequests& source,
+                                                       const StampInputs& inputs) {
+  const auto& state = inputs.state_machine.get_state();
+  const auto find_rejection = [&](ShowFrame first_send_frame) {
+    return state.console_filter.find_rejection(stamped, *state.shows.get_loaded(), first_send_frame,
+                                               source.uncertainty_frames);
+  };
+  const auto is_duplicate = [](const auto& rejection) {
+    return rejection && rejection->reason == RefusalReason::kDuplicateGo;
+  };
+  const auto rejection = find_rejection({});
+  if (is_duplicate(rejection)) return rejection;
   // A copy can also be late because of an outage, or because a stalled stream has renewed its time.
-  auto frames = may_be_retry ? inputs.outage_frames : std::vector<ShowFrame>();
+  std::vector<ShowFrame> frames;
+  if (can_be_retried(stamped.request)) {
+    frames = inputs.outage_frames;
+    frames.push_back(inputs.voter_failure_frame);
+  }
   // No command of a MIDI backlog has a time.
   if (source.uncertainty_frames > 0 &&
       (source.has_later_input || stamped.request.request_id.starts_with("msc-")))
     frames.push_back(stamped.received_frame - source.uncertainty_frames);
   for (const auto frame : frames) {
-    if (duplicate || frame <= ShowFrame()) continue;
-    failure_frame = frame;
-    duplicate =
-        filter.find_original(stamped, show_inputs.show, failure_frame, source.uncertainty_frames);
+    if (frame <= ShowFrame()) continue;
+    if (const auto late_rejection = find_rejection(frame); is_duplicate(late_rejection)) {
+      stamped.target_frame = frame;
+      return late_rejection;
+    }
   }
-  if (!duplicate) return std::nullopt;
-  stamped.target_index = duplicate->original_index;
-  if (!duplicate->undone_cue_number.empty()) {
-    auto go = std::get<TransportCommand>(stamped.request.command).operations.front();
-    go.list = show_inputs.show.find_list(go.list, go.cue_number)->name;
-    go.cue_number = duplicate->undone_cue_number;
-    numbered_go = TransportCommand{{std::move(go)}};
-    return std::nullopt;
-  }
-  stamped.target_frame = failure_frame;
-  if (const auto index = duplicate->ambiguous_operation_index) {
-    stamped.resolution = std::make_shared<Resolution>(resolve_cue_number(
-        std::get<TransportCommand>(stamped.request.command).operations[*index], show_inputs));
-  }
-  return Refusal{RefusalReason::kDuplicateGo};
+  return rejection;
 }
 
 bool has_expected_show(const Request& request, const StampInputs& inputs) {
@@ -318,8 +312,20 @@ class DependencyTracker {
 
 }  // namespace
 
-Operation stamp_request(Request request, const ForwardedRequests& source,
-                        const StampInputs& inputs) {
+std::optional<ConsoleFilter::Rejection> find_console_rejection(Request request,
+                                                               const ForwardedRequests& source,
+                                                               const StampInputs& inputs) {
+  StampedRequest stamped{.request = std::move(request)};
+  const auto& state = inputs.state_machine.get_state();
+  assign_frames(stamped, source.received_frame, inputs);
+  if (!state.broadcast_filter.list_originals(stamped).empty() ||
+      !expand_groups(stamped.request, state.shows.get_loaded()->get_show().surface_groups))
+    return std::nullopt;
+  return filter_console(stamped, source, inputs);
+}
+
+Operation stamp_request(Request request, const ForwardedRequests& source, const StampInputs& inputs,
+                        bool may_take_over) {
   StampedRequest stamped{.request = std::move(request),
                          .forward_id = source.sender.value + source.last_sequence};
   const auto& state_machine = inputs.state_machine.get_state();
@@ -338,9 +344,16 @@ Operation stamp_request(Request request, const ForwardedRequests& source,
   if (!expand_groups(stamped.request, state_machine.shows.get_loaded()->get_show().surface_groups))
     return RefusedRequest{std::move(stamped), {RefusalReason::kUnknownGroup}};
 
-  std::optional<Command> numbered_go;
-  if (const auto refusal = refuse_duplicate(stamped, numbered_go, source, inputs))
-    return RefusedRequest{std::move(stamped), *refusal};
+  if (const auto rejection = filter_console(stamped, source, inputs);
+      rejection && (rejection->reason == RefusalReason::kDuplicateGo || !may_take_over)) {
+    stamped.target_index = rejection->index;
+    if (const auto index = rejection->ambiguous_operation_index) {
+      stamped.resolution = std::make_shared<Resolution>(
+          resolve_cue_number(std::get<TransportCommand>(stamped.request.command).operations[*index],
+                             inputs.state_machine.get_show_inputs()));
+    }
+    return RefusedRequest{std::move(stamped), {rejection->reason}};
+  }
 
   if (const auto reason = check_panic_order(stamped, source, inputs);
       reason != RefusalReason::kNone)
@@ -348,7 +361,7 @@ Operation stamp_request(Request request, const ForwardedRequests& source,
 
   auto refusal =
       std::visit([&](const auto& command) { return stamp_command(command, stamped, inputs); },
-                 numbered_go ? *numbered_go : stamped.request.command);
+                 stamped.request.command);
   if (!refusal && has_asset_index_conflict(stamped.request, state_machine))
     refusal = Refusal{RefusalReason::kAssetIndexConflict};
   if (!refusal && timed) refusal = find_refusal(stamped, stamped.assigned_frame, inputs);

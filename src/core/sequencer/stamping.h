@@ -25,9 +25,14 @@ struct StampInputs {
   mutable ScheduleForecast forecast{state_machine};
 };
 
-/// Returns a StampedRequest or a RefusedRequest.
+/// Returns a StampedRequest or a RefusedRequest, whose reason is not kConsoleNotFollowed if
+/// `may_take_over` is set.
 [[nodiscard]] Operation stamp_request(Request request, const ForwardedRequests& source,
-                                      const StampInputs& inputs);
+                                      const StampInputs& inputs, bool may_take_over = false);
+
+/// The result of ConsoleFilter that `stamp_request` would use.
+[[nodiscard]] std::optional<ConsoleFilter::Rejection> find_console_rejection(
+    Request request, const ForwardedRequests& source, const StampInputs& inputs);
 
 /// Anchors address no surface and may be deferred without limit, so they are never refused.
 [[nodiscard]] StampedRequest stamp_anchors(std::vector<ResolvedOperation> anchors,

@@ -53,7 +53,7 @@ VoterState::VoterState(const Rig& rig)
       levels(rig),
       epochs(rig.surfaces.size()),
       media_switches{{LogIndex(), get_initial_media(rig)}},
-      go_filter(rig),
+      console_filter(rig),
       broadcast_filter(rig) {}
 
 std::int64_t VoterState::find_first_scope(ShowFrame frame) const {
@@ -225,7 +225,8 @@ void VoterStateMachine::apply_operation(StampedRequest& stamped) {
     state_.last_chase_input_index = position_.index;
   }
   state_.broadcast_filter.add_original(position_.index, stamped);
-  state_.go_filter.add_original(position_.index, stamped, *state_.shows.get_loaded());
+  if (state_.console_filter.add_accepted(position_.index, stamped, *state_.shows.get_loaded()))
+    context_.record_event("console_group_switched");
   if (stamped.resolution) {
     apply_resolution(state_.transport, stamped);
     if (has_verb(request, fires_cue) || stamped.resolution->operations.front().resets_controls)
@@ -275,22 +276,23 @@ void VoterStateMachine::remap_playheads() {
 void VoterStateMachine::apply_operation(const RefusedRequest& refused) {
   auto& record = add_record(refused.stamped);
   decide_request(record, refused.stamped, ReplyStatus::kRefused, refused.refusal);
-  if (refused.refusal.reason == RefusalReason::kBroadcastCopy)
-    return state_.broadcast_filter.add_copy(refused.stamped);
-  state_.broadcast_filter.add_original(position_.index, refused.stamped);
-  if (refused.refusal.reason == RefusalReason::kEarlierGoRefused) {
-    state_.refused_gos.add_dependent(refused.stamped);
-  } else if (refused.refusal.reason != RefusalReason::kDuplicateGo) {
-    state_.refused_gos.add_refusal(refused.stamped, position_.index, refused.stamped.target_frame);
+  using enum RefusalReason;
+  const auto& stamped = refused.stamped;
+  const auto reason = refused.refusal.reason;
+  if (reason == kBroadcastCopy) return state_.broadcast_filter.add_copy(stamped);
+  state_.broadcast_filter.add_original(position_.index, stamped);
+  if (reason == kDuplicateGo || reason == kConsoleNotFollowed) {
+    state_.console_filter.add_rejected(position_.index, stamped, *state_.shows.get_loaded());
+    if (stamped.resolution)
+      state_.ambiguous_gos[stamped.resolution->operations.front().list] = requests_.size() - 1;
+    return;
   }
-  if (refused.refusal.reason == RefusalReason::kDuplicateGo) {
-    state_.go_filter.add_duplicate(refused.stamped, *state_.shows.get_loaded());
-    if (const auto& resolution = refused.stamped.resolution)
-      state_.ambiguous_gos[resolution->operations.front().list] = requests_.size() - 1;
-  } else if (has_verb(refused.stamped.request, fires_cue) &&
-             refused.refusal.reason != RefusalReason::kPlayheadMoved) {
-    set_last_go();
+  if (reason == kEarlierGoRefused) {
+    state_.refused_gos.add_dependent(stamped);
+  } else {
+    state_.refused_gos.add_refusal(stamped, position_.index, stamped.target_frame);
   }
+  if (has_verb(stamped.request, fires_cue) && reason != kPlayheadMoved) set_last_go();
 }
 
 void VoterStateMachine::apply_operation(const Reschedule& reschedule) {
@@ -315,7 +317,7 @@ void VoterStateMachine::apply_operation(const Reschedule& reschedule) {
     if (const auto* refusal = reschedule.find_refusal(index)) {
       decide_request(*record, stamped, ReplyStatus::kRefused, *refusal);
       state_.media_switches.erase(index);
-      state_.go_filter.remove_original(index);
+      state_.console_filter.remove_accepted(index);
       state_.refused_gos.add_refusal(stamped, position_.index, reschedule.decision_frame);
       continue;
     }

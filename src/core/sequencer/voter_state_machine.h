@@ -4,7 +4,7 @@
 #include <map>
 
 #include "cuelist/broadcast_filter.h"
-#include "cuelist/go_filter.h"
+#include "cuelist/console_filter.h"
 #include "cuelist/resolver.h"
 #include "model/node.h"
 #include "sequencer/level_table.h"
@@ -68,7 +68,7 @@ struct VoterState {
   /// The state after the decided requests, and after the undecided ones too.
   TransportState decided_transport;
   TransportState transport;
-  GoFilter go_filter;
+  ConsoleFilter console_filter;
   BroadcastFilter broadcast_filter;
   RefusedGoTable refused_gos;
   /// The last GO that was not a duplicate, or the start of a performance after it.

@@ -64,7 +64,7 @@ std::vector<LogIndex> GoFailureTracker::list_originals(const Failure& failure) c
                                last_frame - frame_rate.count_frames(failure.interval.uncertainty)};
   if (auto originals = state.broadcast_filter.list_originals(stamped); !originals.empty())
     return originals;
-  return state.go_filter.list_copied_gos(stamped, last_frame, *state.shows.get_loaded());
+  return state.console_filter.list_copied_gos(stamped, last_frame, *state.shows.get_loaded());
 }
 
 bool GoFailureTracker::is_resolved(const Failure& failure, LogIndex decision_index) const {

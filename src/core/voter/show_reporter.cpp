@@ -64,6 +64,11 @@ ShowStatus make_show_status(const Log& log, const VoterStateMachine& state_machi
           state_machine.get_requests().read_record(go->second).get_reply().cue_number;
     }
   }
+  if (const auto index = state.console_filter.find_skipped_request(frame)) {
+    const auto refused = std::get<RefusedRequest>(decode_entry(log.get_entry(*index)));
+    status.skipped_command =
+        make_decision(refused.stamped.request, {ReplyStatus::kRefused, refused.refusal.reason});
+  }
   if (go_failure != nullptr) {
     status.refused_go = *go_failure;
   } else if (state.last_go) {

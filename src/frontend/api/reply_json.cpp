@@ -69,6 +69,9 @@ constexpr auto kReasons = std::to_array<ReasonDescription>({
     {RefusalReason::kDuplicateGo, "duplicate_go", 409,
      "The command repeats one that was accepted a moment earlier, from this console or its backup. "
      "Check the playhead before you send it again."},
+    {RefusalReason::kConsoleNotFollowed, "console_not_followed", 409,
+     "The console that this group follows has continued without this command. If that console does "
+     "not send it either, send it again with a new request_id."},
     {RefusalReason::kEarlierGoRefused, "earlier_go_refused", 409,
      "The command followed one for the same list that was then refused. Check the playhead, then "
      "send it with a new request_id."},

@@ -110,6 +110,15 @@ std::vector<Alarm> list_control_alarms(const ShowStatus& status, const Rig& rig)
                      "do not fire. Run `cuelock chase arm`.",
                      fmt::join(timecode_lists, ", "))});
   }
+  if (const auto& skipped = status.skipped_command) {
+    const auto& cue_number = skipped->reply.cue_number;
+    alarms.push_back(
+        {"console_command_skipped",
+         fmt::format("The command {}{}{} of the console {} did not run: its group followed another "
+                     "console, which did not send it. Check the outputs and that console's link.",
+                     get_verb_name(skipped->verb.value_or(TransportVerb::kActions)),
+                     cue_number.empty() ? "" : " ", cue_number, skipped->console)});
+  }
   if (!ambiguous_gos.empty())
     alarms.push_back({"go_ambiguous", fmt::to_string(fmt::join(ambiguous_gos, " "))});
   return alarms;

@@ -30,6 +30,7 @@ REFUSAL_FINALITY = {
     "unknown_cue": True,
     "end_of_list": True,
     "duplicate_go": True,
+    "console_not_followed": True,
     "ambiguous_retry": True,
     "earlier_go_refused": True,
     "cancelled_by_panic": True,

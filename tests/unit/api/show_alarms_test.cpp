@@ -20,6 +20,16 @@ TEST(ShowAlarms, NamesTheInputsThatShareABroadcastButNoConsoleGroup) {
   EXPECT_THAT(find_input_mismatches(show, control).ungrouped_consoles, testing::IsEmpty());
 }
 
+TEST(ShowAlarms, NamesASkippedCommandAndItsConsole) {
+  const ShowStatus status{
+      .show = std::make_shared<const Show>(),
+      .skipped_command = Decision{"a", "lx-backup", TransportVerb::kGo, {.cue_number = "7"}}};
+  const auto alarms = list_control_alarms(status, Rig());
+  ASSERT_EQ(alarms.size(), 1);
+  EXPECT_EQ(alarms[0].code, "console_command_skipped");
+  EXPECT_THAT(alarms[0].message, testing::HasSubstr("go 7 of the console lx-backup"));
+}
+
 TEST(ShowAlarms, NamesOnlyTheListsWhoseSourceHasNoReaderInAnyLetterCase) {
   ControlConfig control;
   control.timecode_readers.emplace_back().source = "main";

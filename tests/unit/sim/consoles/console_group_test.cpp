@@ -155,11 +155,12 @@ TEST_F(ConsoleGroupTest, LevelOfAnotherConsoleDoesNotLetACopyOfAPanicRun) {
 TEST_F(ConsoleGroupTest, NumberedGoPlaysAlthoughTheMainConsolesStopWasLost) {
   load_list(make_list(4));
   send_request(make_transport(kGo, "1", "main"));
-  send_request(make_transport(kStop, {}, "backup"));
-  EXPECT_THAT(send_request(make_transport(kGo, "1", "backup")), is_acknowledged());
+  for (const auto& request :
+       {make_transport(kStop, {}, "backup"), make_transport(kGo, "1", "backup")})
+    send_request(request);
   advance_time(200ms);
   EXPECT_NE(compute_playback().positions[0], kEmpty);
-  EXPECT_EQ(get_playhead(), 1);
+  EXPECT_THAT(compute_playback().cue_numbers, testing::ElementsAre("1"));
 }
 
 TEST_F(ConsoleGroupTest, ScheduledCueIsACopyOnlyOfOneForItsFrame) {
@@ -207,20 +208,17 @@ TEST_F(ConsoleGroupTest, BackupKeepsItsOrderAlthoughTheMainConsolesFirstCommandW
   }
 }
 
-TEST_F(ConsoleGroupTest, UnnumberedGoPlaysAlthoughTheMainConsolesStopWasLost) {
+TEST_F(ConsoleGroupTest, LostStopIsSkippedButALostPanicRuns) {
   load_list(make_list(4));
   std::size_t playhead = 0;
   for (const auto verb : {kStop, kPanic}) {
     send_request(make_transport(kGo, {}, "main"));
-    send_request(make_transport(verb, {}, "backup"));
-    const auto copy = make_transport(kGo, {}, "backup");
-    const auto reply = send_request(copy);
-    EXPECT_EQ(reply.cue_number, std::to_string(playhead + 1));
+    EXPECT_EQ(send_request(make_transport(verb, {}, "backup")).reason,
+              verb == kStop ? RefusalReason::kConsoleNotFollowed : RefusalReason::kNone);
     EXPECT_THAT(send_request(make_transport(kGo, {}, "backup")),
                 is_refused(RefusalReason::kDuplicateGo));
-    EXPECT_EQ(send_request(copy), reply);
     advance_time(600ms);
-    EXPECT_NE(compute_playback().positions[playhead], kEmpty);
+    EXPECT_EQ(compute_playback().positions[playhead] == kEmpty, verb == kPanic);
     EXPECT_EQ(get_playhead(), ++playhead);
   }
 }
@@ -309,7 +307,7 @@ TEST_F(ConsoleGroupTest, CopyOfAnUndoneGoIsAmbiguousOnceALoadHasRemovedItsCue) {
   EXPECT_TRUE(reply.is_ambiguous_go);
 }
 
-TEST_F(ConsoleGroupTest, DenseGosRecoverFromOneLostMessage) {
+TEST_F(ConsoleGroupTest, LostGoOfADenseSequenceIsReportedAndDoesNotFireOutOfOrder) {
   constexpr int kCueCount = 20;
   constexpr int kBackupLag = 2;
   load_list(make_list(kCueCount));
@@ -318,8 +316,9 @@ TEST_F(ConsoleGroupTest, DenseGosRecoverFromOneLostMessage) {
     if (number > kBackupLag)
       send_request(make_transport(kGo, std::to_string(number - kBackupLag), "backup"));
   }
-  advance_time(200ms);
-  EXPECT_EQ(compute_playback().cue_numbers.size(), kCueCount);
+  advance_time(600ms);
+  EXPECT_EQ(compute_playback().cue_numbers.size(), kCueCount - 1);
+  EXPECT_EQ(get_show_status().skipped_command.value().reply.cue_number, "1");
   EXPECT_EQ(get_playhead(), kCueCount);
 }
 
@@ -392,16 +391,6 @@ TEST_F(ConsoleGroupTest, DenseSequenceRecoversFromOneLostMessage) {
   EXPECT_LE(presented_record_.cue_sequence, kCueCount + kBackupLag);
 }
 
-TEST_F(ConsoleGroupTest, CopyThatItsConsolesNextGoOvertookDoesNotFire) {
-  load_list(make_list(4));
-  ASSERT_THAT(send_request(make_transport(kGo, "1", "main")), is_acknowledged());
-  ASSERT_THAT(send_request(make_transport(kGo, "2", "backup")), is_acknowledged());
-  send_request(make_transport(kGo, "1", "backup"));
-  send_request(make_transport(kGo, "2", "main"));
-  advance_time(200ms);
-  EXPECT_THAT(compute_playback().cue_numbers, testing::ElementsAre("1", "2"));
-}
-
 TEST_F(ConsoleGroupTest, CopyWhoseTimeTagHasPassedRunsOnce) {
   load_list(make_list(1));
   auto request = make_cue();
@@ -426,6 +415,18 @@ TEST_F(KnownBugConsoleGroupTest, RetryAfterATimeoutOnALongStalledVoterFiresOnce)
   send_request(make_transport(kGo, {}, "main"));
   constexpr auto kJournalPath = "journal/bugs/grouped-go-retry.md";
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_playhead(), 1) << kJournalPath, kJournalPath);
+}
+
+TEST_F(ConsoleGroupTest, GoFromAfterTheReturnOfAVoterHasNoLateCopy) {
+  load_list(make_list(3));
+  const auto voter = list_followers().front();
+  kill_nodes({voter});
+  advance_time(1s);
+  start_nodes({voter});
+  for (const auto* console : {"main", "backup"}) {
+    advance_time(1500ms);
+    EXPECT_THAT(send_request(make_transport(kGo, {}, console)), is_acknowledged());
+  }
 }
 
 TEST_F(ConsoleGroupTest, GosForDifferentFramesAreNoDoublePress) {

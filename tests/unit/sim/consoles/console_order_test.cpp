@@ -1,7 +1,5 @@
 // The consoles of a group disagree about the order or the timing of their commands.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/environment/random.h"
 #include "sim/show_scenario.h"
 
@@ -60,40 +58,65 @@ TEST_F(ConsoleOrderTest, OvertakenCopyDoesNotFireAfterBothConsolesSentTheNextGo)
   EXPECT_EQ(get_playhead(), 3);
 }
 
-TEST_F(ConsoleOrderTest, CopyThatCannotBeARetryFiresAfterALostGoOfALaterCue) {
-  send_go("main", "1");
-  send_go("backup", "2");
-  auto copy = make_transport(TransportVerb::kGo, "1", "backup");
-  copy.request_id = "osc-1-1";
-  EXPECT_THAT(send_request(copy), is_acknowledged());
-  EXPECT_EQ(get_playhead(), 1);
+TEST_F(ConsoleOrderTest, CommandThatTheFollowedConsoleLostIsReported) {
+  using enum TransportVerb;
+  for (const auto& lost :
+       {make_transport(kGo, "2", "backup"), make_transport(kGo, "3", "backup"),
+        make_transport(kStart, "2", "backup"), make_transport(kStop, {}, "backup")}) {
+    send_go("main", "1");
+    EXPECT_THAT(send_request(lost), is_refused(RefusalReason::kConsoleNotFollowed));
+    EXPECT_THAT(send_go("backup", "1"), is_refused(RefusalReason::kDuplicateGo));
+    advance_time(600ms);
+    EXPECT_EQ(get_show_status().skipped_command.value().request_id, lost.request_id);
+    EXPECT_EQ(get_playhead(), 1);
+  }
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "1", "1", "1"));
+  send_transport(kStartPerformance);
+  EXPECT_FALSE(get_show_status().skipped_command);
 }
 
-TEST_F(ConsoleOrderTest, CopyFiresAfterALostGoFromWhichItJumpsBack) {
-  send_go("main", "1");
-  send_go("backup", "3");
-  EXPECT_THAT(send_go("backup", "1"), is_acknowledged());
+TEST_F(ConsoleOrderTest, GoThatOvertakesItsConsolesCopyFiresOnceAndRaisesNoAlarm) {
+  for (const auto* next : {"2", "3"}) {
+    send_go("main", "1");
+    for (const auto* number : {next, "1"}) send_go("backup", number);
+    EXPECT_THAT(send_go("main", next), is_acknowledged());
+    EXPECT_THAT(send_go("backup", "4"), is_acknowledged());
+    advance_time(600ms);
+  }
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "2", "4", "1", "3", "4"));
+  EXPECT_FALSE(get_show_status().skipped_command);
 }
 
-TEST_F(ConsoleOrderTest, CopyFiresAfterALostStartOfALaterCue) {
-  send_go("main", "1");
-  send_request(make_transport(TransportVerb::kStart, "2", "backup"));
-  EXPECT_THAT(send_go("backup", "1"), is_acknowledged());
+TEST_F(ConsoleOrderTest, BackupTakesOverAtOnceIfItHasSentTheLastCommand) {
+  for (const auto* console : {"main", "backup"}) send_go(console, "1");
+  EXPECT_THAT(send_go("backup", "2"), is_on_time());
+  EXPECT_THAT(send_go("main", "3"), is_refused(RefusalReason::kConsoleNotFollowed));
+  advance_time(550ms);
+  EXPECT_THAT(send_go("main", "4"), is_on_time());
 }
 
-TEST_F(ConsoleOrderTest, CopyFiresAfterALostGoOfALaterCueAndALostStop) {
-  send_go("main", "1");
-  send_go("backup", "2");
-  send_request(make_transport(TransportVerb::kStop, {}, "backup"));
-  EXPECT_THAT(send_go("backup", "1"), is_acknowledged());
+TEST_F(ConsoleOrderTest, GosFireOnceThroughADeskFailureAlthoughTheDesksSampleAFadeDifferently) {
+  std::int64_t opacity = 0;
+  for (const auto* number : {"1", "2", "3", "4"}) {
+    const std::vector<std::string> consoles = *number < '3'
+                                                  ? std::vector<std::string>{"main", "backup"}
+                                                  : std::vector<std::string>{"backup"};
+    for (const auto& console : consoles) send_go(console, number);
+    for (const auto& console : consoles) {
+      send_request(make_action_request(
+          console, {.type = ActionType::kFade, .surfaces = {kSurface0}, .opacity = ++opacity}));
+    }
+  }
+  advance_time(200ms);
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "2", "3", "4"));
 }
 
-TEST_F(ConsoleOrderTest, ScheduledCopyOfAnImmediateCueRunsOnlyIfItIsForALaterFrame) {
+TEST_F(ConsoleOrderTest, ScheduledCueIsNoCopyOfAnImmediateOneWithAnEarlierFrame) {
   const Action stop{ActionType::kStop, {kSurface0}};
   for (const int offset : {0, 1}) {
     const auto frame = send_request(make_action_request("backup", stop)).assigned_frame;
     EXPECT_EQ(send_request(make_action_request("main", stop, frame + offset)).reason,
-              offset == 0 ? RefusalReason::kDuplicateGo : RefusalReason::kNone);
+              offset == 0 ? RefusalReason::kDuplicateGo : RefusalReason::kConsoleNotFollowed);
     advance_time(600ms);
   }
 }
@@ -102,7 +125,8 @@ TEST_F(ConsoleOrderTest, ImmediateCueIsNoCopyOfOneThatIsNotDue) {
   const Action stop{ActionType::kStop, {kSurface0}};
   cluster_->submit_request(get_leader(), make_action_request("main", stop, last_tick_ + 20));
   advance_time(20ms);
-  EXPECT_THAT(send_request(make_action_request("backup", stop)), is_acknowledged());
+  EXPECT_THAT(send_request(make_action_request("backup", stop)),
+              is_refused(RefusalReason::kConsoleNotFollowed));
 }
 
 TEST_F(ConsoleOrderTest, ScheduledCueHasOnlyOneImmediateCopy) {
@@ -116,15 +140,15 @@ TEST_F(ConsoleOrderTest, ScheduledCueHasOnlyOneImmediateCopy) {
 
 TEST_F(ConsoleOrderTest, OnlyATimeTagMayDifferByOneFrame) {
   const Action stop{ActionType::kStop, {kSurface0}};
-  for (const std::string id_prefix : {"osc-", "http-"}) {
+  for (const bool has_time_tag : {true, false}) {
     for (const int offset : {-2, -1, 1, 2}) {
       const auto frame = last_tick_ + 20;
       send_request(make_action_request("main", stop, frame));
       auto copy = make_action_request("backup", stop, frame + offset);
-      copy.request_id.insert(0, id_prefix);
+      if (has_time_tag) copy.request_id.insert(0, "osc-");
       EXPECT_EQ(send_request(copy).reason == RefusalReason::kDuplicateGo,
-                id_prefix == "osc-" && std::abs(offset) == 1)
-          << id_prefix << offset;
+                has_time_tag && std::abs(offset) == 1)
+          << has_time_tag << offset;
       advance_time(600ms);
     }
   }
@@ -134,7 +158,8 @@ TEST_F(ConsoleOrderTest, LostActionRepeatsNoActionOnAnotherLayerOrSurface) {
   std::vector<Action> actions;
   for (std::size_t index = 0; index < 20; ++index)
     actions.push_back({ActionType::kStop, {SurfaceId(index % 2)}, index / 2});
-  EXPECT_EQ(send_sequence(actions, 0, 3), actions.size());
+  EXPECT_EQ(send_sequence(actions, 0, 3), actions.size() - 1);
+  EXPECT_TRUE(get_show_status().skipped_command);
 }
 
 TEST_F(ConsoleOrderTest, LostActionRepeatsNoActionThatIsScheduledAfterIt) {
@@ -142,10 +167,11 @@ TEST_F(ConsoleOrderTest, LostActionRepeatsNoActionThatIsScheduledAfterIt) {
   for (int index = 0; index < 20; ++index)
     actions.push_back(
         {.type = ActionType::kSeek, .surfaces = {kSurface0}, .position_frames = index});
-  EXPECT_EQ(send_sequence(actions, 0, 3, last_tick_ + 50), actions.size());
+  EXPECT_EQ(send_sequence(actions, 0, 3, last_tick_ + 50), actions.size() - 1);
+  EXPECT_TRUE(get_show_status().skipped_command);
 }
 
-TEST_F(ConsoleOrderTest, ActionRunsAgainAfterTheGoThatItFollowsHasFiredAgain) {
+TEST_F(ConsoleOrderTest, LostActionDoesNotUndoTheGoBehindIt) {
   auto list = make_list(1);
   list.cues[0].actions.push_back(list.cues[0].actions[0]);
   list.cues[0].actions[1].layer = 1;
@@ -162,7 +188,7 @@ TEST_F(ConsoleOrderTest, ActionRunsAgainAfterTheGoThatItFollowsHasFiredAgain) {
   EXPECT_NE(compute_playback().positions[1], kEmpty);
 }
 
-TEST_F(ConsoleOrderTest, RandomSequenceWithALostActionEndsAsWithoutTheLoss) {
+TEST_F(ConsoleOrderTest, LostActionOfARandomSequenceRunsInOrderOrIsReported) {
   using enum ActionType;
   Random random(1);
   // Whether each of the two layers has a clip, its opacity, and whether it is paused.
@@ -196,71 +222,41 @@ TEST_F(ConsoleOrderTest, RandomSequenceWithALostActionEndsAsWithoutTheLoss) {
     }
     reset_layers();
     send_sequence(actions, actions.size(), 0);
-    const auto expected = measure_state();
+    const auto complete = measure_state();
+    const auto lost_index = random.draw_index(actions.size());
+    auto received = actions;
+    received.erase(received.begin() + static_cast<std::ptrdiff_t>(lost_index));
     reset_layers();
-    send_sequence(actions, random.draw_index(actions.size()), random.draw_index(4) + 1);
-    ASSERT_EQ(measure_state(), expected) << "round " << round;
+    send_sequence(received, received.size(), 0);
+    const auto incomplete = measure_state();
+    send_transport(TransportVerb::kStartPerformance);
+    reset_layers();
+    send_sequence(actions, lost_index, random.draw_index(4) + 1);
+    ASSERT_EQ(measure_state(), get_show_status().skipped_command ? incomplete : complete)
+        << "round " << round;
   }
 }
 
-TEST_F(ConsoleOrderTest, NextGoOnAnotherLayerDoesNotKeepAnUndoneCueFromFiringAgain) {
-  using enum TransportVerb;
-  auto list = make_list(4);
-  list.cues[0].actions[0].layer = 1;
-  load_list(list);
-  for (const auto& lost : {TransportOperation{kGo, "", "1"}, TransportOperation{kStop}}) {
-    for (const auto next_verb : {kGo, kStart}) {
-      send_go("main", "2");
-      auto request = make_request(TransportCommand{{lost}});
-      request.console = "backup";
-      send_request(request);
-      send_request(make_transport(next_verb, "3", "main"));
-      EXPECT_THAT(send_go("backup", "2"), is_acknowledged());
-      send_request(make_transport(next_verb, "3", "backup"));
-      advance_time(600ms);
-      EXPECT_NE(compute_playback().positions[1], kEmpty);
-      EXPECT_EQ(get_playhead(), next_verb == kGo ? 3 : 2);
-    }
-  }
-}
-
-TEST_F(ConsoleOrderTest, StartDoesNotRepairThePlayheadOfAnUndoneGo) {
-  send_go("main", "2");
-  send_go("backup", "1");
-  send_request(make_transport(TransportVerb::kStart, "4", "main"));
-  send_go("backup", "2");
-  EXPECT_EQ(get_playhead(), 2);
-}
-
-TEST_F(ConsoleOrderTest, RandomGosWithALostOneEndAsWithoutTheLoss) {
+TEST_F(ConsoleOrderTest, RandomGosFireOnceAndInOrderAndOnlyALostOneIsSkipped) {
   constexpr std::size_t kCueCount = 12;
+  load_list(make_list(kCueCount));
   Random random(1);
+  std::vector<std::string> expected;
   for (int round = 0; round < 40; ++round) {
-    // Each cue plays on one of three layers, with an opacity that identifies it.
-    auto list = make_list(kCueCount);
-    std::vector<std::int64_t> expected(3, kEmpty);
-    for (std::size_t index = 0; index < kCueCount; ++index) {
-      list.cues[index].actions[0].layer = random.draw_index(expected.size());
-      const auto play = list.cues[index].actions[0];
-      list.cues[index].actions.push_back({.type = ActionType::kFade,
-                                          .surfaces = play.surfaces,
-                                          .layer = play.layer,
-                                          .opacity = static_cast<std::int64_t>(index + 1)});
-      expected[play.layer] = static_cast<std::int64_t>(index + 1);
-    }
-    load_list(list);
+    send_transport(TransportVerb::kStartPerformance);
     const auto lost_index = random.draw_index(kCueCount);
     const auto backup_lag = random.draw_index(4) + 1;
+    // The main console's next GO precedes the backup's copy of the lost one, unless there is none.
+    const bool is_skipped = lost_index + 1 < kCueCount;
     for (std::size_t index = 0; index < kCueCount + backup_lag; ++index) {
-      if (index < kCueCount && index != lost_index) send_go("main", std::to_string(index + 1));
+      const auto number = std::to_string(index + 1);
+      if (index < kCueCount && index != lost_index) send_go("main", number);
+      if (index < kCueCount && (index != lost_index || !is_skipped)) expected.push_back(number);
       if (index >= backup_lag) send_go("backup", std::to_string(index + 1 - backup_lag));
     }
     advance_time(600ms);
-    const auto playback = compute_playback();
-    for (std::size_t layer = 0; layer < expected.size(); ++layer) {
-      if (expected[layer] == kEmpty) continue;
-      ASSERT_EQ(playback.opacities[layer], expected[layer]) << "round " << round;
-    }
+    ASSERT_EQ(compute_playback().cue_numbers, expected) << "round " << round;
+    ASSERT_EQ(get_show_status().skipped_command.has_value(), is_skipped) << "round " << round;
     ASSERT_EQ(get_playhead(), kCueCount);
   }
 }
@@ -271,42 +267,12 @@ TEST_F(ConsoleOrderTest, FadeThatOnlyTheBackupSendsDoesNotLetItsCopyFire) {
   EXPECT_THAT(send_go("backup", "1"), is_refused(RefusalReason::kDuplicateGo));
 }
 
-using KnownBugConsoleOrderTest = ConsoleOrderTest;
-
-TEST_F(KnownBugConsoleOrderTest, CopyWithARequestIdFiresAfterALostGoOfALaterCue) {
-  send_go("main", "1");
-  for (const auto* number : {"2", "1"}) send_go("backup", number);
-  constexpr auto kJournalPath = "journal/bugs/overtaken-copy-fires-again.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_playhead(), 1) << kJournalPath, kJournalPath);
-}
-
-TEST_F(KnownBugConsoleOrderTest, CopyThatAGoWhichSkipsACueOvertookDoesNotFire) {
-  send_go("main", "1");
-  for (const auto* console : {"backup", "main"}) send_go(console, "3");
-  send_go("backup", "1");
-  constexpr auto kJournalPath = "journal/bugs/overtaken-copy-fires-again.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_playhead(), 3) << kJournalPath, kJournalPath);
-}
-
-TEST_F(KnownBugConsoleOrderTest, DatagramThatTheNextGoOvertookDoesNotFire) {
-  send_go("main", "1");
-  send_go("backup", "2");
-  auto copy = make_transport(TransportVerb::kGo, "1", "backup");
-  copy.request_id = "osc-1-1";
-  send_request(copy);
-  send_go("main", "2");
-  constexpr auto kJournalPath = "journal/bugs/overtaken-copy-fires-again.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_playhead(), 2) << kJournalPath, kJournalPath);
-}
-
-TEST_F(KnownBugConsoleOrderTest, LostFadeDoesNotApplyToTheClipOfTheNextGo) {
+TEST_F(ConsoleOrderTest, LostFadeDoesNotApplyToTheClipOfTheNextGo) {
   send_go("main", "1");
   send_request(make_action_request("backup", {ActionType::kFade, {kSurface0}}));
   send_go("backup", "1");
   advance_time(200ms);
-  constexpr auto kJournalPath = "journal/bugs/lost-fade-overwrites-go.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(compute_playback().opacities[0], kFullOpacity) << kJournalPath,
-                          kJournalPath);
+  EXPECT_EQ(compute_playback().opacities[0], kFullOpacity);
 }
 
 }  // namespace

@@ -1,0 +1,80 @@
+#include "sequencer/takeover_queue.h"
+
+namespace cuelock {
+namespace {
+
+/// Per console. Each new log entry is compared with all of them.
+constexpr std::size_t kMaxTakeoverQueueSize = 256;
+
+}  // namespace
+
+void TakeoverQueue::add_request(Request request, ForwardedRequests source,
+                                const StampInputs& inputs) {
+  const auto entry = queues_.try_emplace(request.console).first;
+  auto& queue = entry->second;
+  if (std::ranges::any_of(
+          queue, [&](const auto& held) { return held.request.request_id == request.request_id; }))
+    return;
+  context_.record_event("console_request_held");
+  const bool may_wait = !has_verb(request, is_panic) && queue.size() < kMaxTakeoverQueueSize;
+  source.payloads.clear();
+  queue.push_back({std::move(request), std::move(source)});
+  next_check_frame_ = {};
+  if (may_wait) return;
+  append_requests(queue, false, inputs);
+  queues_.erase(entry);
+}
+
+void TakeoverQueue::poll(const StampInputs& inputs) {
+  const auto& frame_rate = inputs.rig.frame_rate;
+  const auto index = inputs.state_machine.get_position().index;
+  if (std::exchange(checked_index_, index) != index ||
+      frame_rate.get_frame_at(inputs.now) >= next_check_frame_) {
+    next_check_frame_ = frame_rate.get_frame_at(inputs.now + kCopyWindow);
+    for (auto& [console, queue] : queues_) append_requests(queue, true, inputs);
+    std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
+  }
+  context_.wake_at(context_.now + (frame_rate.get_frame_start(next_check_frame_) - inputs.now));
+}
+
+void TakeoverQueue::append_requests(Queue& queue, bool may_wait, const StampInputs& inputs) {
+  const auto& frame_rate = inputs.rig.frame_rate;
+  const auto frame = frame_rate.get_frame_at(inputs.now);
+  const auto window = frame_rate.count_frames(kCopyWindow);
+  // Its voter has answered it, or the log has its id by now.
+  std::erase_if(queue, [&](const HeldRequest& held) {
+    return frame - held.source.received_frame > frame_rate.count_frames(kRequestTimeout) ||
+           inputs.state_machine.find_record(hash_bytes_wide(held.request.request_id),
+                                            held.source.scope) != nullptr;
+  });
+  const auto is_later_copy = [&](const HeldRequest& held) {
+    if (held.source.received_frame < queue.front().source.received_frame) return false;
+    const auto rejection = find_console_rejection(held.request, held.source, inputs);
+    return rejection && rejection->reason == RefusalReason::kDuplicateGo;
+  };
+  // The number of requests at the front that precede a copy, or are one.
+  std::ptrdiff_t passed_count = 0;
+  for (; !queue.empty(); queue.pop_front(), --passed_count) {
+    auto& [request, source] = queue.front();
+    const auto rejection = find_console_rejection(request, source, inputs);
+    bool may_take_over = false;
+    if (rejection && rejection->reason == RefusalReason::kConsoleNotFollowed) {
+      const auto stop_frame = inputs.state_machine.get_state().console_filter.get_stop_frame();
+      const auto takeover_frame = rejection->uncopied_frame + window + 1;
+      may_take_over = passed_count <= 0 && (may_wait || frame >= takeover_frame) &&
+                      rejection->uncopied_frame <= source.received_frame + window &&
+                      (stop_frame <= source.received_frame || !starts_playback(request));
+      if (may_take_over) {
+        passed_count = queue.rend() - std::find_if(queue.rbegin(), queue.rend(), is_later_copy);
+        may_take_over = passed_count == 0;
+      }
+      if (may_take_over && frame < takeover_frame) {
+        next_check_frame_ = std::min(next_check_frame_, takeover_frame);
+        return;
+      }
+    }
+    append_(stamp_request(std::move(request), source, inputs, may_take_over));
+  }
+}
+
+}  // namespace cuelock

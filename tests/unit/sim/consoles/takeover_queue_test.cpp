@@ -1,0 +1,133 @@
+// An OSC desk takes over its group although it has not sent the group's last command.
+
+#include "sim/show_scenario.h"
+
+namespace cuelock::sim {
+namespace {
+
+using enum TransportVerb;
+using testing::ElementsAre;
+
+class ConsoleTakeoverTest : public ShowScenario {
+ protected:
+  /// Only the main desk sends GO 1.
+  void SetUp() override {
+    ShowScenario::SetUp();
+    load_list(make_list(8));
+    backup_voter_ = list_followers().front();
+    first_frame_ = wait_for_reply(submit_verb("main", kGo, "1")).assigned_frame;
+  }
+
+  /// Like a desk, it does not wait for the reply. The next command follows after 20 ms.
+  const Attempt& submit_verb(const std::string& console, TransportVerb verb,
+                             const std::string& cue_number = {}) {
+    auto request = make_transport(verb, cue_number, console);
+    request.request_id.insert(0, "osc-");
+    const auto& attempt =
+        cluster_->submit_request(console == "backup" ? backup_voter_ : get_leader(), request);
+    advance_time(20ms);
+    return attempt;
+  }
+
+  std::vector<std::string> list_final_cues() {
+    advance_time(1200ms);
+    return compute_playback().cue_numbers;
+  }
+
+  NodeId backup_voter_;
+  ShowFrame first_frame_;
+};
+
+TEST_F(ConsoleTakeoverTest, CommandsRunInOrderOnceTheFollowedConsoleHasBeenSilent) {
+  const auto& go = submit_verb("backup", kGo, "2");
+  advance_time(400ms);
+  submit_verb("backup", kGo, "3");
+  const auto delay_frames = wait_for_reply(go).assigned_frame - first_frame_;
+  EXPECT_GE(delay_frames, 30);
+  EXPECT_LE(delay_frames, 32);
+  advance_time(100ms);
+  EXPECT_THAT(wait_for_reply(submit_verb("backup", kGo, "4")), is_on_time());
+  EXPECT_THAT(list_final_cues(), ElementsAre("1", "2", "3", "4"));
+  EXPECT_FALSE(get_show_status().skipped_command);
+}
+
+TEST_F(ConsoleTakeoverTest, WaitingGoSurvivesTheLeader) {
+  submit_verb("backup", kGo, "2");
+  kill_nodes({get_leader()});
+  submit_verb("backup", kGo, "3");
+  EXPECT_THAT(list_final_cues(), ElementsAre("1", "2", "3"));
+}
+
+TEST_F(ConsoleTakeoverTest, WaitingGoIsADuplicateIfTheFollowedConsoleSendsIt) {
+  const auto& go = submit_verb("backup", kGo, "2");
+  EXPECT_THAT(wait_for_reply(submit_verb("main", kGo, "2")), is_on_time());
+  EXPECT_THAT(wait_for_reply(go), is_refused(RefusalReason::kDuplicateGo));
+  EXPECT_THAT(list_final_cues(), ElementsAre("1", "2"));
+  EXPECT_FALSE(get_show_status().skipped_command);
+}
+
+TEST_F(ConsoleTakeoverTest, GoIsReportedIfItsConsoleThenCopiesAnEarlierEntry) {
+  const auto& go = submit_verb("backup", kGo, "8");
+  submit_verb("backup", kGo, "1");
+  EXPECT_THAT(wait_for_reply(go), is_refused(RefusalReason::kConsoleNotFollowed));
+  EXPECT_THAT(list_final_cues(), ElementsAre("1"));
+  EXPECT_EQ(get_show_status().skipped_command.value().reply.cue_number, "8");
+}
+
+TEST_F(ConsoleTakeoverTest, GoIsRefusedIfTheFollowedConsoleRunsTheOneBehindIt) {
+  for (const auto* number : {"2", "3"}) submit_verb("backup", kGo, number);
+  submit_verb("main", kGo, "3");
+  EXPECT_THAT(list_final_cues(), ElementsAre("1", "3"));
+  EXPECT_EQ(get_show_status().skipped_command.value().reply.cue_number, "2");
+}
+
+TEST_F(ConsoleTakeoverTest, GoIsRefusedIfTheFollowedConsoleContinuesWithoutIt) {
+  const auto& go = submit_verb("backup", kGo, "8");
+  for (const auto* number : {"2", "3"}) {
+    advance_time(300ms);
+    submit_verb("main", kGo, number);
+  }
+  EXPECT_THAT(wait_for_reply(go), is_refused(RefusalReason::kConsoleNotFollowed));
+  EXPECT_THAT(list_final_cues(), ElementsAre("1", "2", "3"));
+}
+
+TEST_F(ConsoleTakeoverTest, PanicDoesNotWaitAndEndsTheWaitingGo) {
+  submit_verb("backup", kGo, "2");
+  EXPECT_THAT(wait_for_reply(submit_verb("backup", kPanic)), is_on_time());
+  EXPECT_THAT(list_final_cues(), ElementsAre("1"));
+}
+
+TEST_F(ConsoleTakeoverTest, WaitingGoDoesNotUndoTheStopOrPanicOfAnotherConsole) {
+  for (const auto verb : {kStop, kPanic}) {
+    submit_verb("backup", kGo, "2");
+    advance_time(40ms);
+    submit_verb("other", verb);
+    EXPECT_THAT(list_final_cues(), testing::Each("1"));
+    submit_verb("main", kGo, "1");
+  }
+}
+
+TEST_F(ConsoleTakeoverTest, ClientThatMayAwaitTheReplyIsRefusedAtOnce) {
+  EXPECT_THAT(send_request(make_transport(kGo, "2", "backup")),
+              is_refused(RefusalReason::kConsoleNotFollowed));
+  EXPECT_THAT(send_request(make_transport(kGo, "1", "backup")),
+              is_refused(RefusalReason::kDuplicateGo));
+}
+
+TEST_F(ConsoleTakeoverTest, CommandDoesNotWaitForAFadeAndTheCopyOfThatFadeRunsAgain) {
+  const auto send_fade = [&](const std::string& console) {
+    auto request = make_request(
+        Cue{{{.type = ActionType::kFade, .surfaces = {kSurface0}, .layer = 1, .opacity = 7}}});
+    request.console = console;
+    return send_request(request);
+  };
+  submit_verb("backup", kGo, "1");
+  send_fade("main");
+  EXPECT_THAT(wait_for_reply(submit_verb("backup", kGo, "2")), is_on_time());
+  EXPECT_THAT(send_fade("backup"), is_on_time());
+  advance_time(200ms);
+  EXPECT_EQ(compute_playback().opacities[1], 7);
+}
+
+}  // namespace
+}  // namespace cuelock::sim
