@@ -14,7 +14,8 @@ decides, a request that starts playback takes the earliest possible time and any
 **Rejected.** Refusing every command of unknown order would refuse cues in every short stall.
 
 **Cost.** No fix can recover the order of a command that has input on both sides. A GO that really followed a Stop on
-another connection can then run before it.
+another connection ran before it without a report, so a start whose order with a Stop or a pause is unknown is now refused.
+A datagram counted as the first of its socket, so beside UDP faders a GO ran after a later Stop. It now records whether another preceded it.
 
 The first version also moved a GO before [a datagram](stalled-go-passes-datagram.md) and
 [a panic](earlier-go-supersedes-stalled-panic.md).

@@ -15,7 +15,8 @@ void PanicMonitor::submit_request(AttemptId attempt, EncodedRequest request, Arr
   const bool is_stale_panic =
       request.is_panic && context_.now - arrival.get_earliest() > kPanicTimeout;
   const bool is_superseded =
-      !request.is_panic && precedes_last_panic(arrival) && is_ended_by_panic(request.to_request());
+      arrival.is_order_unknown || (!request.is_panic && precedes_last_panic(arrival) &&
+                                   is_ended_by_panic(request.to_request()));
   if (request.is_panic) {
     if (arrival.latest >= last_panic_.arrival.latest) last_panic_ = {arrival, is_stale_panic};
     pending_mutes_[attempt] = {(is_stale_panic ? context_.now : arrival.latest) + kPanicTimeout,

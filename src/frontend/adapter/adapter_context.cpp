@@ -167,6 +167,7 @@ void AdapterContext::receive_datagrams(DatagramPort& port) {
     if (!datagram || datagram->bytes.empty()) return;
     datagram->address_index = port.address_index;
     datagram->is_shared = port.is_shared;
+    datagram->has_earlier_input = count > 1;
     if (const auto console = admit_sender(datagram->sender.host)) {
       for (const auto& handler : port.handlers) handler(*datagram, *console);
     }

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "config/control_config.h"
+#include "model/arrival.h"
 #include "system/file_descriptor.h"
 
 namespace cuelock {
@@ -26,6 +27,12 @@ struct ReceivedBytes {
   std::size_t address_index = 0;
   /// It was sent to one of `control.broadcast_addresses`, so the other voters have it too.
   bool is_shared = false;
+  /// Another datagram had waited before it, and made the socket readable.
+  bool has_earlier_input = false;
+
+  [[nodiscard]] Arrival get_datagram_arrival() const {
+    return {.latest = arrival, .has_earlier_input = has_earlier_input};
+  }
 };
 
 /// A non-blocking UDP socket, TCP listener or TCP connection.

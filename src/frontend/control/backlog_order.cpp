@@ -6,36 +6,97 @@
 
 namespace cuelock {
 
-void sort_by_arrival(std::vector<ControlAttempt>& attempts) {
-  std::map<std::uint64_t, LocalTime> stream_times;
-  std::multimap<LocalTime, ControlAttempt> sorted;
-  // The sockets that are read from here on became readable after this time. Each datagram counts
-  // as the first of its socket.
+namespace {
+
+/// The times at which a request can have arrived.
+struct ArrivalBounds {
+  LocalTime first;
+  LocalTime last;
+};
+
+bool has_stop_verb(const Request& request) {
+  return has_verb(request, [](TransportVerb verb) {
+    return verb == TransportVerb::kStop || verb == TransportVerb::kStopCue ||
+           verb == TransportVerb::kPause;
+  });
+}
+
+/// By index of `attempts`.
+std::vector<ArrivalBounds> compute_arrival_bounds(const std::vector<ControlAttempt>& attempts) {
+  std::vector<ArrivalBounds> bounds;
+  // The sockets that are read from here on became readable after this time.
   auto readable_time = kDistantPast;
+  for (const auto& attempt : attempts) {
+    const auto& arrival = attempt.arrival;
+    // The start of a stall that was not detected is unknown.
+    const auto earliest = arrival.uncertainty > Duration() ? arrival.get_earliest() : kDistantPast;
+    bounds.push_back({arrival.has_later_input ? std::clamp(readable_time, earliest, arrival.latest)
+                                              : arrival.latest,
+                      arrival.latest});
+    if (!arrival.has_later_input && !arrival.has_earlier_input)
+      readable_time = std::max(readable_time, arrival.latest);
+  }
+  return bounds;
+}
+
+/// `order` has the sorted indexes of `attempts`.
+void mark_unordered_starts(std::vector<ControlAttempt>& attempts,
+                           const std::vector<ArrivalBounds>& bounds,
+                           const std::multimap<LocalTime, std::size_t>& order) {
+  constexpr std::size_t kMaxComparedStopCount = 64;
+  std::vector<std::size_t> stop_indexes;
+  for (const auto index : order | std::views::values | std::views::reverse) {
+    auto& arrival = attempts[index].arrival;
+    const auto request = attempts[index].request.to_request();
+    if (has_stop_verb(request)) {
+      stop_indexes.push_back(index);
+    } else if (starts_playback(request)) {
+      const auto may_precede = [&](std::size_t stop_index) {
+        // The first input of a socket precedes all that is read later.
+        return attempts[stop_index].arrival.stream_id != arrival.stream_id &&
+               bounds[stop_index].first < bounds[index].last &&
+               (arrival.has_earlier_input || stop_index < index);
+      };
+      arrival.is_order_unknown = std::ranges::any_of(
+          stop_indexes | std::views::reverse | std::views::take(kMaxComparedStopCount),
+          may_precede);
+    }
+  }
+}
+
+}  // namespace
+
+void sort_by_arrival(std::vector<ControlAttempt>& attempts) {
+  const auto bounds = compute_arrival_bounds(attempts);
+  std::map<std::uint64_t, LocalTime> stream_times;
+  std::multimap<LocalTime, std::size_t> order;
   // The voter orders requests against a panic by their intervals, and refuses those that may
   // precede it. One that ran before the panic with its later time would supersede it.
   const bool has_panic =
       std::ranges::any_of(attempts, [](const auto& attempt) { return attempt.request.is_panic; });
-  for (auto& attempt : std::exchange(attempts, {})) {
-    const auto& arrival = attempt.arrival;
-    auto time = arrival.latest;
-    if (has_panic || !arrival.has_later_input) {
-      if (!arrival.has_earlier_input) readable_time = std::max(readable_time, time);
-    } else if (starts_playback(attempt.request.to_request())) {
-      time = std::clamp(readable_time, arrival.get_earliest(), time);
-    } else if (!arrival.has_earlier_input) {
-      // The first input of a socket precedes all that is read later.
-      const auto last_time = sorted.empty() ? kDistantPast : sorted.rbegin()->first;
-      time = std::clamp(last_time, arrival.get_earliest(), time);
+  bool has_unknown_time = false;
+  for (std::size_t index = 0; index < attempts.size(); ++index) {
+    const auto& arrival = attempts[index].arrival;
+    auto [first, time] = bounds[index];
+    if (!has_panic && first < time) {
+      has_unknown_time = true;
+      if (starts_playback(attempts[index].request.to_request())) {
+        time = first;
+      } else if (!arrival.has_earlier_input) {
+        // The first input of a socket precedes all that is read later.
+        time = std::clamp(order.empty() ? kDistantPast : order.rbegin()->first, first, time);
+      }
     }
     // The datagrams of all sockets share stream 0. Their times are exact, and ascend per socket.
     if (arrival.stream_id != 0) {
       auto& stream_time = stream_times.try_emplace(arrival.stream_id, kDistantPast).first->second;
       time = stream_time = std::max(stream_time, time);
     }
-    sorted.emplace(time, std::move(attempt));
+    order.emplace(time, index);
   }
-  std::ranges::move(std::views::values(sorted), std::back_inserter(attempts));
+  if (has_unknown_time) mark_unordered_starts(attempts, bounds, order);
+  auto unsorted = std::exchange(attempts, {});
+  for (const auto& [time, index] : order) attempts.push_back(std::move(unsorted[index]));
 }
 
 void remove_outdated_levels(std::vector<LevelInput>& levels) {

@@ -19,6 +19,8 @@ namespace {
 
 /// After a stall, input waits this many turns of the event loop for the rest of the backlog.
 constexpr int kMaxPublishDelayCount = 4;
+/// Stream input that has waited less runs in the order of reading, which saves decoding it again.
+constexpr Duration kMinSortedAge = 5ms;
 
 template <typename Element>
 void move_elements(std::vector<Element>& source, std::vector<Element>& destination,
@@ -37,6 +39,16 @@ bool is_in_arrival_order(const ControlInput& input) {
   return std::ranges::is_sorted(input.attempts, {},
                                 [](const auto& attempt) { return attempt.arrival.latest; }) &&
          std::ranges::is_sorted(input.levels, {}, &LevelInput::arrival);
+}
+
+/// Shows a stall that is too short for StallDetector.
+bool has_waited(const ControlInput& input) {
+  const auto is_old = [time = read_monotonic_clock() - kMinSortedAge](LocalTime arrival) {
+    return arrival < time;
+  };
+  return std::ranges::any_of(input.attempts, is_old,
+                             [](const auto& attempt) { return attempt.arrival.latest; }) ||
+         std::ranges::any_of(input.levels, is_old, &LevelInput::arrival);
 }
 
 void remove_superseded_levels(std::vector<LevelInput>& levels) {
@@ -87,10 +99,9 @@ struct ControlHub::State {
     if (delay_count < kMaxPublishDelayCount && stall_detector &&
         stall_detector->is_reading_backlog())
       return boost::asio::post(io_context, [this, delay_count] { publish_input(delay_count + 1); });
-    // In a stall that is too short to be detected, only the times of datagrams are known to be
-    // exact.
-    const bool has_only_datagrams = !std::exchange(has_stream_input, false);
-    if (delay_count > 0 || (has_only_datagrams && !is_in_arrival_order(*staged_input))) {
+    const bool has_streams = std::exchange(has_stream_input, false);
+    if (delay_count > 0 ||
+        (has_streams ? has_waited(*staged_input) : !is_in_arrival_order(*staged_input))) {
       sort_by_arrival(staged_input->attempts);
       remove_outdated_levels(staged_input->levels);
     }

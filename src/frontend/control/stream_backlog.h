@@ -37,8 +37,7 @@ class StreamBacklog {
   /// The arrival of the next message, which the read with `arrival` has completed.
   [[nodiscard]] Arrival observe_message(Arrival arrival, bool has_later_input) {
     const auto previous_time = std::exchange(message_time_, arrival.latest);
-    if (arrival.uncertainty == Duration()) return arrival;
-    arrival.has_earlier_input = previous_time > arrival.get_earliest();
+    arrival.has_earlier_input = previous_time >= arrival.get_earliest();
     arrival.has_later_input = has_later_input;
     return arrival;
   }

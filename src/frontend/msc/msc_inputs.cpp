@@ -52,7 +52,8 @@ void handle_datagram(AdapterContext& context, const MscInputConfig& input,
       const auto key = fmt::format("{} {} {}", input.endpoint.port, index++, datagram.bytes);
       prefix = format_broadcast_prefix(sender_console, key, voter, kSharedMscIdPrefix);
     }
-    handle_message(context, input, profile, message, {prefix, console, {datagram.arrival}});
+    handle_message(context, input, profile, message,
+                   {prefix, console, datagram.get_datagram_arrival()});
   }
 }
 

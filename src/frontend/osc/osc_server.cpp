@@ -41,7 +41,7 @@ void OscServer::handle_datagram(const ReceivedBytes& datagram, const std::string
     peer.is_shared = true;
     peer.is_stale = read_monotonic_clock() - datagram.arrival > kMaxSharedPacketAge;
   }
-  handle_packet(peer, datagram.bytes, {datagram.arrival});
+  handle_packet(peer, datagram.bytes, datagram.get_datagram_arrival());
 }
 
 void OscServer::handle_packet(const OscPeer& peer, std::string_view packet, Arrival arrival) {

@@ -17,12 +17,14 @@ using testing::ElementsAre;
 /// A message that is no request, such as a status query.
 constexpr auto kQuery = kActions;
 
-class BacklogOrderTest : public testing::Test {
+/// The parameter is whether the voter has detected the stall.
+class BacklogOrderTest : public testing::TestWithParam<bool> {
  protected:
   /// Reads one connection, whose last byte arrived `age` after the start of the stall.
   void read_stream(const std::vector<TransportVerb>& verbs, Duration age) {
     StreamBacklog backlog;
-    const auto read = backlog.observe_read({kStallStart + age, age}, 100, kStallStart + 400ms);
+    const auto read = backlog.observe_read({kStallStart + age, GetParam() ? age : Duration()}, 100,
+                                           kStallStart + 400ms);
     for (const auto& verb : verbs) {
       const auto arrival = backlog.observe_message(read, &verb != &verbs.back());
       if (verb == kQuery) continue;
@@ -33,16 +35,18 @@ class BacklogOrderTest : public testing::Test {
     }
   }
 
-  void read_datagram(TransportVerb verb, Duration age) {
+  void read_datagram(TransportVerb verb, Duration age, bool has_earlier_input = false) {
     attempts_.push_back({{},
                          EncodedRequest({.request_id = "a", .command = TransportCommand{{{verb}}}}),
-                         {kStallStart + age}});
+                         {.latest = kStallStart + age, .has_earlier_input = has_earlier_input}});
   }
 
+  /// Omits the requests that the voter refuses.
   std::vector<TransportVerb> sort_verbs() {
     sort_by_arrival(attempts_);
     std::vector<TransportVerb> verbs;
     for (const auto& attempt : std::exchange(attempts_, {})) {
+      if (attempt.arrival.is_order_unknown) continue;
       verbs.push_back(
           std::get<TransportCommand>(attempt.request.to_request().command).operations.at(0).verb);
     }
@@ -54,7 +58,9 @@ class BacklogOrderTest : public testing::Test {
   std::vector<ControlAttempt> attempts_;
 };
 
-TEST_F(BacklogOrderTest, LaterInputDoesNotRenewTheFirstCommandOfAStream) {
+INSTANTIATE_TEST_SUITE_P(IsDetected, BacklogOrderTest, testing::Bool());
+
+TEST_P(BacklogOrderTest, LaterInputDoesNotRenewTheFirstCommandOfAStream) {
   read_stream({kGo, kResume}, 300ms);
   read_stream({kStop}, 200ms);
   EXPECT_THAT(sort_verbs(), ElementsAre(kGo, kStop, kResume));
@@ -63,46 +69,60 @@ TEST_F(BacklogOrderTest, LaterInputDoesNotRenewTheFirstCommandOfAStream) {
   EXPECT_THAT(sort_verbs(), ElementsAre(kStop, kGo));
 }
 
-TEST_F(BacklogOrderTest, CommandFollowsTheOnlyInputOfAStreamThatWasReadableEarlier) {
+TEST_P(BacklogOrderTest, CommandFollowsTheOnlyInputOfAStreamThatWasReadableEarlier) {
   read_stream({kStop}, 100ms);
   read_stream({kGo, kQuery}, 300ms);
   EXPECT_THAT(sort_verbs(), ElementsAre(kStop, kGo));
 }
 
-TEST_F(BacklogOrderTest, CommandFollowsADatagramThatWasReadEarlier) {
+TEST_P(BacklogOrderTest, CommandFollowsADatagramThatWasReadEarlier) {
   read_datagram(kStop, 40ms);
   read_stream({kGo, kQuery}, 210ms);
   EXPECT_THAT(sort_verbs(), ElementsAre(kStop, kGo));
 }
 
-TEST_F(BacklogOrderTest, DatagramsOfTwoSocketsKeepTheirOwnTimes) {
+TEST_P(BacklogOrderTest, DatagramsOfTwoSocketsKeepTheirOwnTimes) {
   read_datagram(kPause, 20ms);
   read_datagram(kStop, 240ms);
   read_datagram(kGo, 60ms);
   EXPECT_THAT(sort_verbs(), ElementsAre(kPause, kGo, kStop));
 }
 
-TEST_F(BacklogOrderTest, NoCommandIsMovedBeforeAPanic) {
+TEST_P(BacklogOrderTest, NoCommandIsMovedBeforeAPanic) {
   read_stream({kGo, kQuery}, 270ms);
   read_datagram(kPanic, 170ms);
   EXPECT_THAT(sort_verbs(), ElementsAre(kPanic, kGo));
 }
 
-TEST_F(BacklogOrderTest, LastCommandOfAStreamKeepsItsTime) {
+TEST_P(BacklogOrderTest, LastCommandOfAStreamKeepsItsTime) {
   read_stream({kQuery, kGo}, 300ms);
   read_stream({kStop}, 200ms);
   EXPECT_THAT(sort_verbs(), ElementsAre(kStop, kGo));
 }
 
-TEST_F(BacklogOrderTest, GoPrecedesAStopWhereTheOrderIsUnknown) {
+TEST_P(BacklogOrderTest, GoIsRefusedWhereItsOrderWithAStopIsUnknown) {
   read_stream({kQuery, kStop, kQuery}, 300ms);
   read_stream({kGo}, 200ms);
-  EXPECT_THAT(sort_verbs(), ElementsAre(kGo, kStop));
+  EXPECT_THAT(sort_verbs(), ElementsAre(kStop));
   read_stream({kQuery, kStop}, 200ms);
   read_stream({kGo, kQuery}, 300ms);
-  EXPECT_THAT(sort_verbs(), ElementsAre(kGo, kStop));
+  EXPECT_THAT(sort_verbs(), ElementsAre(kStop));
   read_stream({kQuery, kGo}, 200ms);
-  read_stream({kStop, kQuery}, 300ms);
+  read_stream({kPause, kQuery}, 300ms);
+  EXPECT_THAT(sort_verbs(), ElementsAre(kPause));
+}
+
+TEST_P(BacklogOrderTest, GoDoesNotUndoALaterStopBehindOtherDatagrams) {
+  read_datagram(kStop, 200ms, true);
+  read_stream({kGo, kQuery}, 300ms);
+  EXPECT_THAT(sort_verbs(), ElementsAre(kStop));
+}
+
+TEST_P(BacklogOrderTest, GoRunsIfItsStreamHasTheStopOrEndedBeforeIt) {
+  read_stream({kQuery, kGo, kStop, kGo, kQuery}, 300ms);
+  EXPECT_THAT(sort_verbs(), ElementsAre(kGo, kStop, kGo));
+  read_stream({kQuery, kGo, kQuery}, 200ms);
+  read_datagram(kStop, 300ms);
   EXPECT_THAT(sort_verbs(), ElementsAre(kGo, kStop));
 }
 
@@ -127,7 +147,7 @@ TEST(LevelBacklogTest, ValueThatIsReadLaterLosesOnlyToOneThatCertainlyArrivedLat
                                     SurfaceSet{first}));
 }
 
-TEST(ShortStallTest, OrdersABatchByArrivalOnlyIfAllOfItIsDatagrams) {
+TEST(ShortStallTest, OrdersDatagramsAndStreamsByArrival) {
   const Rig rig = make_control_rig();
   ControlHub hub(rig, NodeId(0), {.on_input = [] {}});
   for (const std::uint64_t stream_id : {1, 0}) {
@@ -138,18 +158,28 @@ TEST(ShortStallTest, OrdersABatchByArrivalOnlyIfAllOfItIsDatagrams) {
     }
     run_handlers(hub);
     const auto input = hub.take_input();
-    EXPECT_EQ(input.attempts.at(0).arrival.latest, LocalTime(stream_id == 0 ? 30ms : 50ms));
-    EXPECT_EQ(input.levels.size(), stream_id == 0 ? 1 : 2);
+    EXPECT_EQ(input.attempts.at(0).arrival.latest, LocalTime(30ms));
+    EXPECT_EQ(input.levels.size(), 1);
   }
 }
 
-TEST(KnownBugBacklogTest, OlderStreamValueDoesNotReplaceADatagramInAShortStall) {
+TEST(ShortStallTest, OlderStreamValueDoesNotReplaceADatagramInAShortStall) {
   const Rig rig = make_control_rig();
   ControlHub hub(rig, NodeId(0), {.on_input = [] {}});
   for (const auto& arrival : {Arrival{LocalTime(50ms)}, Arrival{LocalTime(30ms), {}, 1}})
     hub.submit_level({ActionType::kLevel, {SurfaceId(0)}}, arrival);
   run_handlers(hub);
-  const auto time = hub.take_input().levels.back().arrival;
+  EXPECT_EQ(hub.take_input().levels.back().arrival, LocalTime(50ms));
+}
+
+TEST(KnownBugBacklogTest, DatagramOfALaterTurnPrecedesALaterOneOfAnotherPort) {
+  const Rig rig = make_control_rig();
+  ControlHub hub(rig, NodeId(0), {.on_input = [] {}});
+  for (const auto time : {50ms, 30ms}) {
+    hub.submit_request({"a", "console", Cue()}, {LocalTime(time)}, [](const Reply&) {});
+    run_handlers(hub);
+  }
+  const auto time = hub.take_input().attempts.back().arrival.latest;
   constexpr auto kJournalPath = "journal/bugs/short-stall-reorders-mixed-inputs.md";
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(time == LocalTime(50ms)) << kJournalPath, kJournalPath);
 }
