@@ -143,6 +143,21 @@ TEST_P(ChaseEraTest, SequenceDoesNotFreewheelInANewEra) {
   EXPECT_EQ(positions[1], kEmpty);
 }
 
+TEST_P(ChaseEraTest, RestartOfOneNodeEndsNoSequence) {
+  start_song({30});
+  for (const auto node : {sink_, list_followers().front()}) {
+    cut_power({node});
+    cluster_->get_host(node).step_wall_clock(std::get<1>(GetParam()) * 1s);
+    start_nodes({node});
+    advance_time(2s);
+  }
+  const ReleasedLog log(*cluster_);
+  for (const auto& [index, logged] : log.interpreter.get_requests()) {
+    for (const auto& operation : logged.get_operations())
+      EXPECT_TRUE(operation.anchor.value().is_rolling()) << index.value;
+  }
+}
+
 TEST_P(ChaseEraTest, CuesOfTheDayBeforeStay) {
   load_triggers({9 * kHourFrameCount, 19 * kHourFrameCount});
   source_->roll_from(make_timecode((23 * kHourFrameCount) - 30));

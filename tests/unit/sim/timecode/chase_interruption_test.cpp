@@ -11,6 +11,8 @@ using enum TransportVerb;
 using testing::ElementsAre;
 
 constexpr std::size_t kDenseCueCount = 200;
+/// The cues of the dense song in the 200 ms from a power loss to the first reading.
+constexpr int kRestartCueCount = 6;
 
 /// One timecode frame is two show frames.
 Timecode make_song_position(std::int64_t frame_count) {
@@ -77,15 +79,20 @@ class ChaseInterruptionTest : public ShowScenario {
     return position == kEmpty ? kEmpty : last_tick_ - origin_ - position;
   }
 
-  /// No cue has run twice, and all have run from `kFirstCueAfterRestart` on. Those that the source
-  /// passed while it was not read only have their state restored.
-  void expect_dense_song_since_restart() const {
-    constexpr std::size_t kFirstCueAfterRestart = 90;
-    std::vector<std::size_t> numbers;
-    for (const auto& number : compute_playback().cue_numbers) numbers.push_back(std::stoul(number));
-    EXPECT_EQ(std::ranges::adjacent_find(numbers, std::greater_equal()), numbers.end());
-    EXPECT_EQ(numbers.end() - std::ranges::find(numbers, kFirstCueAfterRestart),
-              kDenseCueCount - kFirstCueAfterRestart + 1);
+  /// Each cue has run once and in order, except those that the source passed in an outage, which
+  /// only have their state restored. Each outage hides at most `max_gap` cues.
+  void expect_dense_song(int outage_count, int max_gap = kRestartCueCount) const {
+    int previous_number = 0;
+    int gap_count = 0;
+    for (const auto& number : compute_playback().cue_numbers) {
+      const int gap = std::stoi(number) - previous_number - 1;
+      EXPECT_GE(gap, 0) << number;
+      EXPECT_LE(gap, max_gap) << number;
+      if (gap > 0) ++gap_count;
+      previous_number += gap + 1;
+    }
+    EXPECT_LE(gap_count, outage_count);
+    EXPECT_EQ(previous_number, kDenseCueCount);
   }
 
   std::optional<TimecodeSource> source_;
@@ -507,7 +514,7 @@ TEST_F(ChaseInterruptionTest, LaterPowerLossesAndALoadRepeatNoCue) {
   }
   load_dense_song();
   advance_time(8s);
-  expect_dense_song_since_restart();
+  expect_dense_song(5);
 }
 
 TEST_F(ChaseInterruptionTest, SecondClockSkipRepeatsNoCue) {
@@ -518,7 +525,7 @@ TEST_F(ChaseInterruptionTest, SecondClockSkipRepeatsNoCue) {
     cycle_power();
     advance_time(duration);
   }
-  expect_dense_song_since_restart();
+  expect_dense_song(2);
 }
 
 class LongLeadChaseTest : public ChaseInterruptionTest {
@@ -550,7 +557,7 @@ TEST_F(LongLeadChaseTest, ClockSkipOverTheFrameOfAReleasedStartRepeatsNoCue) {
   advance_time(50ms);
   cycle_power();
   advance_time(8s);
-  expect_dense_song_since_restart();
+  expect_dense_song(1, 3 * kRestartCueCount);
 }
 
 /// Sends the leader the reports of readers that TimecodeSource cannot imitate.
@@ -610,7 +617,7 @@ TEST_F(ChaseInterruptionTest, SourceThatIsReadLateAfterAClockSkipRepeatsNoCue) {
   advance_time(1800ms);
   source_->roll_from(make_song_position(105));
   advance_time(8s);
-  expect_dense_song_since_restart();
+  expect_dense_song(1, 60);
 }
 
 TEST_F(ChaseInterruptionTest, ShortBackwardJumpAfterAnEraWithoutASkipRepeatsTheCue) {
@@ -662,6 +669,16 @@ TEST_F(ChaseInterruptionTest, CueThatALoadAddsWithinTheLeadOfAClockSkipRuns) {
   EXPECT_EQ(playback.positions[3] - playback.positions[1], 150);
 }
 
+TEST_F(ChaseInterruptionTest, CueThatALoadAddsWithinTheLeadRunsIfNoCueRanEarly) {
+  load_list(make_song({30, 150}));
+  roll_from(0, 1500ms);
+  cycle_power();
+  advance_time(400ms);
+  load_list(make_song({30, 150, 75}));
+  advance_time(4s);
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "3", "2"));
+}
+
 TEST_F(ChaseInterruptionTest, CueThatALoadAddsWithinTheLeadOfAClockSkipRunsAfterAnArm) {
   load_list(make_song({30, 150}));
   roll_from(0, 1500ms);
@@ -674,6 +691,36 @@ TEST_F(ChaseInterruptionTest, CueThatALoadAddsWithinTheLeadOfAClockSkipRunsAfter
   EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1", "3", "2"));
 }
 
+TEST_F(ChaseInterruptionTest, BackwardJumpFromALocateBeyondAClockSkipRunsTheCue) {
+  load_list(make_song({75}));
+  roll_from(0, 1500ms);
+  source_->cut_signal();
+  cycle_power();
+  advance_time(400ms);
+  source_->stand_at(make_song_position(300), true);
+  advance_time(200ms);
+  roll_from(60, 300ms);
+  EXPECT_EQ(get_clip_offset(0), kEmpty);
+  advance_time(700ms);
+  EXPECT_EQ(get_clip_offset(0), 150);
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1"));
+}
+
+TEST_F(ChaseInterruptionTest, BackwardJumpFromAHaltWithinTheLeadOfAClockSkipRunsTheCue) {
+  load_list(make_song({80}));
+  roll_from(0, 1500ms);
+  cycle_power();
+  advance_time(400ms);
+  const auto position = source_->get_position();
+  source_->stand_at(position, true);
+  advance_time(600ms);
+  source_->roll_from(position.add_frames(-15));
+  advance_time(200ms);
+  EXPECT_EQ(get_clip_offset(0), kEmpty);
+  advance_time(2s);
+  EXPECT_THAT(compute_playback().cue_numbers, ElementsAre("1"));
+}
+
 TEST_F(ChaseInterruptionTest, HaltWithinTheLeadOfAClockSkipRepeatsNoCue) {
   load_dense_song();
   roll_from(0, 1500ms);
@@ -684,7 +731,7 @@ TEST_F(ChaseInterruptionTest, HaltWithinTheLeadOfAClockSkipRepeatsNoCue) {
   advance_time(600ms);
   source_->roll_from(position);
   advance_time(8s);
-  expect_dense_song_since_restart();
+  expect_dense_song(1);
 }
 
 class DenseChaseTest : public ChaseInterruptionTest {

@@ -334,6 +334,8 @@ TEST_F(TimecodeRepetitionTest, EraThatOmitsAnOutageRepeatsNoCue) {
 TEST_F(TimecodeRepetitionTest, EraThatExceedsTheOutageRepeatsNoCue) {
   cycle_power(200ms);
   expect_ascending_cues();
+  // The source passes 12 cues in the outage and the 200 ms until its first reading.
+  EXPECT_GE(compute_playback().cue_numbers.size(), 200 - 12);
 }
 
 TEST_F(TimecodeRepetitionTest, AnchorThatIsUndecidedAtANewEraRepeatsNoCue) {
