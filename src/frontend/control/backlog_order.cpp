@@ -16,8 +16,7 @@ struct ArrivalBounds {
 
 bool has_stop_verb(const Request& request) {
   return has_verb(request, [](TransportVerb verb) {
-    return verb == TransportVerb::kStop || verb == TransportVerb::kStopCue ||
-           verb == TransportVerb::kPause;
+    return verb == TransportVerb::kStop || verb == TransportVerb::kPause;
   });
 }
 
@@ -79,7 +78,8 @@ void sort_by_arrival(std::vector<ControlAttempt>& attempts) {
     const auto& arrival = attempts[index].arrival;
     auto [first, time] = bounds[index];
     if (!has_panic && first < time) {
-      has_unknown_time = true;
+      // An ordinary scheduling delay must not refuse a GO, so only a detected stall counts.
+      has_unknown_time |= arrival.uncertainty > Duration();
       if (starts_playback(attempts[index].request.to_request())) {
         time = first;
       } else if (!arrival.has_earlier_input) {

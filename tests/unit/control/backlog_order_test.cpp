@@ -53,6 +53,11 @@ class BacklogOrderTest : public testing::TestWithParam<bool> {
     return verbs;
   }
 
+  /// An undetected stall refuses nothing, so there the GO precedes `stop_verb`.
+  static std::vector<TransportVerb> list_verbs_of_unknown_order(TransportVerb stop_verb) {
+    return GetParam() ? std::vector{stop_verb} : std::vector{kGo, stop_verb};
+  }
+
  private:
   static constexpr LocalTime kStallStart{1h};
   std::vector<ControlAttempt> attempts_;
@@ -103,19 +108,25 @@ TEST_P(BacklogOrderTest, LastCommandOfAStreamKeepsItsTime) {
 TEST_P(BacklogOrderTest, GoIsRefusedWhereItsOrderWithAStopIsUnknown) {
   read_stream({kQuery, kStop, kQuery}, 300ms);
   read_stream({kGo}, 200ms);
-  EXPECT_THAT(sort_verbs(), ElementsAre(kStop));
+  EXPECT_EQ(sort_verbs(), list_verbs_of_unknown_order(kStop));
   read_stream({kQuery, kStop}, 200ms);
   read_stream({kGo, kQuery}, 300ms);
-  EXPECT_THAT(sort_verbs(), ElementsAre(kStop));
+  EXPECT_EQ(sort_verbs(), list_verbs_of_unknown_order(kStop));
   read_stream({kQuery, kGo}, 200ms);
   read_stream({kPause, kQuery}, 300ms);
-  EXPECT_THAT(sort_verbs(), ElementsAre(kPause));
+  EXPECT_EQ(sort_verbs(), list_verbs_of_unknown_order(kPause));
+}
+
+TEST_P(BacklogOrderTest, GoRunsBeforeAStopCueOfUnknownOrder) {
+  read_stream({kQuery, kStopCue, kQuery}, 300ms);
+  read_stream({kGo}, 200ms);
+  EXPECT_THAT(sort_verbs(), ElementsAre(kGo, kStopCue));
 }
 
 TEST_P(BacklogOrderTest, GoDoesNotUndoALaterStopBehindOtherDatagrams) {
   read_datagram(kStop, 200ms, true);
   read_stream({kGo, kQuery}, 300ms);
-  EXPECT_THAT(sort_verbs(), ElementsAre(kStop));
+  EXPECT_EQ(sort_verbs(), list_verbs_of_unknown_order(kStop));
 }
 
 TEST_P(BacklogOrderTest, GoRunsIfItsStreamHasTheStopOrEndedBeforeIt) {
