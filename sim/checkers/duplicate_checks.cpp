@@ -87,8 +87,8 @@ std::vector<Press> list_presses(const LoggedRequest& logged, const Show& show) {
 /// docs/operating/cue-lists.md, "Duplicate GO", with plain lists in place of the voters' indexes.
 class DuplicateRules {
  public:
-  explicit DuplicateRules(const Rig& rig)
-      : frame_rate_(rig.frame_rate), lead_frames_(rig.lead_frames) {}
+  DuplicateRules(const Rig& rig, const verify::LogInterpreter& interpreter)
+      : interpreter_(interpreter), frame_rate_(rig.frame_rate), lead_frames_(rig.lead_frames) {}
 
   /// `reason` is kNone if `logged` was accepted when it was stamped.
   void check_request(const LoggedRequest& logged, RefusalReason reason, const Show& show) {
@@ -110,7 +110,7 @@ class DuplicateRules {
     const auto* uncopied = find_uncopied(presses, matches, group);
     auto expected = compute_reason(presses, matches, group, uncopied == nullptr);
     if (expected == RefusalReason::kConsoleNotFollowed && !is_refused) {
-      check_takeover(logged, *uncopied);
+      check_takeover(presses, *uncopied);
       expected = RefusalReason::kNone;
     }
     if (reason != expected) {
@@ -238,11 +238,27 @@ class DuplicateRules {
     return nullptr;
   }
 
-  /// The followed console must have fallen silent in time, and have stayed so.
-  void check_takeover(const LoggedRequest& logged, const Press& uncopied) const {
+  /// Whether a transport command of the same console was waiting behind `logged`.
+  [[nodiscard]] bool has_waiting_command(const LoggedRequest& logged) const {
+    const auto& requests = interpreter_.get_requests();
+    return std::any_of(requests.upper_bound(logged.position.index), requests.end(),
+                       [&](const auto& entry) {
+                         const LoggedRequest& later = entry.second;
+                         return later.has_command<TransportCommand>() &&
+                                later.stamped.request.console == logged.stamped.request.console &&
+                                later.stamped.received_frame < logged.stamped.assigned_frame;
+                       });
+  }
+
+  /// The followed console must have fallen silent in time, and have stayed so, unless a command
+  /// takes over with the fades before it.
+  void check_takeover(const std::vector<Press>& presses, const Press& uncopied) const {
+    const auto& logged = *presses.front().logged;
+    const bool may_be_early =
+        std::ranges::all_of(presses, &Press::is_fade) && has_waiting_command(logged);
     const auto window = frame_rate_.count_frames(kGroupWindow);
     if (uncopied.get_frame() > logged.stamped.received_frame + window ||
-        logged.stamped.assigned_frame <= uncopied.get_frame() + window) {
+        (logged.stamped.assigned_frame <= uncopied.get_frame() + window && !may_be_early)) {
       throw Violation("{} ran although it may precede {}", describe_request(logged),
                       describe_request(*uncopied.logged));
     }
@@ -315,6 +331,7 @@ class DuplicateRules {
     }
   }
 
+  const verify::LogInterpreter& interpreter_;
   FrameRate frame_rate_;
   std::int64_t lead_frames_;
   /// Of grouped consoles.
@@ -330,7 +347,7 @@ class DuplicateRules {
 void check_duplicate_gos(const verify::LogInterpreter& interpreter,
                          const std::map<LogIndex, Show>& shows, const Rig& rig) {
   using enum RefusalReason;
-  DuplicateRules rules(rig);
+  DuplicateRules rules(rig, interpreter);
   for (const auto& [index, logged] : interpreter.get_requests()) {
     const bool was_accepted = !logged.refused || logged.refusal_index != LogIndex();
     const auto reason = was_accepted ? kNone : logged.refusal_reason;

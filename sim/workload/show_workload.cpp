@@ -93,6 +93,9 @@ void Workload::send_transport_command() {
   }
   const auto first_console = random_.draw_index(2 * kGroupedConsoles.size());
   if (first_console < kGroupedConsoles.size()) request.console = kGroupedConsoles.at(first_console);
+  // In half of the seeds the desks send OSC, whose commands can wait in TakeoverQueue.
+  const auto* id_prefix = rig_.surfaces.size() % 2 == 0 ? "osc-" : "";
+  request.request_id.insert(0, id_prefix);
   schedule_request(0s, request);
   // The backup consoles' copies, and double presses.
   for (const auto* console : kGroupedConsoles) {
@@ -101,6 +104,7 @@ void Workload::send_transport_command() {
       continue;
     auto copy = make_request(command);
     copy.console = console;
+    copy.request_id.insert(0, id_prefix);
     schedule_request(draw_follow_up_delay(), std::move(copy));
   }
   for (const TransportOperation& operation : command.operations) undo_operation(operation.verb);

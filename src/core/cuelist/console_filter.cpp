@@ -46,7 +46,7 @@ bool is_undone_by_panic(const Request& request) {
 }  // namespace
 
 bool can_be_retried(const Request& request) {
-  return std::ranges::none_of(std::array{"osc-", "msc-", "http-"}, [&](const char* prefix) {
+  return std::ranges::none_of(std::array{"osc-", "msc-", "dmx-", "http-"}, [&](const char* prefix) {
     return request.request_id.starts_with(prefix);
   });
 }
@@ -233,7 +233,8 @@ std::optional<ConsoleFilter::Rejection> ConsoleFilter::find_rejection(
   const auto uncopied = find_uncopied_operation(stamped, group, operations, matches);
   if (!uncopied) return std::nullopt;
   return Rejection{RefusalReason::kConsoleNotFollowed, uncopied->first, std::nullopt,
-                   originals_.at(*uncopied).operation.received_frame};
+                   originals_.at(*uncopied).operation.received_frame,
+                   std::ranges::all_of(operations, &ConsoleOperation::is_fade)};
 }
 
 std::vector<LogIndex> ConsoleFilter::list_copied_gos(const StampedRequest& stamped,

@@ -27,7 +27,7 @@ inline constexpr Duration kRetriedCopyWindow = 5s;
 class ConsoleFilter {
  public:
   struct Rejection {
-    /// kDuplicateGo or kConsoleNotFollowed.
+    /// ConsoleFilter gives kDuplicateGo or kConsoleNotFollowed.
     RefusalReason reason = RefusalReason::kDuplicateGo;
     /// The entry that the request copies, or that its console has not copied.
     LogIndex index;
@@ -36,6 +36,8 @@ class ConsoleFilter {
     std::optional<std::size_t> ambiguous_operation_index;
     /// With kConsoleNotFollowed, the `received_frame` of the entry at `index`.
     ShowFrame uncopied_frame;
+    /// With kConsoleNotFollowed, whether the request has only fade and level actions.
+    bool is_fade = false;
   };
 
   explicit ConsoleFilter(const Rig& rig)

@@ -318,9 +318,10 @@ std::optional<ConsoleFilter::Rejection> find_console_rejection(Request request,
   StampedRequest stamped{.request = std::move(request)};
   const auto& state = inputs.state_machine.get_state();
   assign_frames(stamped, source.received_frame, inputs);
-  if (!state.broadcast_filter.list_originals(stamped).empty() ||
-      !expand_groups(stamped.request, state.shows.get_loaded()->get_show().surface_groups))
-    return std::nullopt;
+  if (!state.broadcast_filter.list_originals(stamped).empty())
+    return ConsoleFilter::Rejection{RefusalReason::kBroadcastCopy};
+  if (!expand_groups(stamped.request, state.shows.get_loaded()->get_show().surface_groups))
+    return ConsoleFilter::Rejection{RefusalReason::kUnknownGroup};
   return filter_console(stamped, source, inputs);
 }
 

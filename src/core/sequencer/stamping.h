@@ -30,7 +30,7 @@ struct StampInputs {
 [[nodiscard]] Operation stamp_request(Request request, const ForwardedRequests& source,
                                       const StampInputs& inputs, bool may_take_over = false);
 
-/// The result of ConsoleFilter that `stamp_request` would use.
+/// The result of ConsoleFilter that `stamp_request` would use, or the refusal that precedes it.
 [[nodiscard]] std::optional<ConsoleFilter::Rejection> find_console_rejection(
     Request request, const ForwardedRequests& source, const StampInputs& inputs);
 

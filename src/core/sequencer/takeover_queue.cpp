@@ -52,6 +52,15 @@ void TakeoverQueue::append_requests(Queue& queue, bool may_wait, const StampInpu
     const auto rejection = find_console_rejection(held.request, held.source, inputs);
     return rejection && rejection->reason == RefusalReason::kDuplicateGo;
   };
+  const auto can_take_over = [&](const HeldRequest& held) {
+    return std::holds_alternative<TransportCommand>(held.request.command) &&
+           !find_console_rejection(held.request, held.source, inputs);
+  };
+  const auto precedes_stop = [&](const HeldRequest& held) {
+    return held.source.received_frame <
+               inputs.state_machine.get_state().console_filter.get_stop_frame() &&
+           starts_playback(held.request);
+  };
   // The number of requests at the front that precede a copy, or are one.
   std::ptrdiff_t passed_count = 0;
   for (; !queue.empty(); queue.pop_front(), --passed_count) {
@@ -59,16 +68,17 @@ void TakeoverQueue::append_requests(Queue& queue, bool may_wait, const StampInpu
     const auto rejection = find_console_rejection(request, source, inputs);
     bool may_take_over = false;
     if (rejection && rejection->reason == RefusalReason::kConsoleNotFollowed) {
-      const auto stop_frame = inputs.state_machine.get_state().console_filter.get_stop_frame();
       const auto takeover_frame = rejection->uncopied_frame + window + 1;
+      // A takeover releases the whole queue, so none of it may undo a Stop.
       may_take_over = passed_count <= 0 && (may_wait || frame >= takeover_frame) &&
                       rejection->uncopied_frame <= source.received_frame + window &&
-                      (stop_frame <= source.received_frame || !starts_playback(request));
+                      std::ranges::none_of(queue, precedes_stop);
       if (may_take_over) {
         passed_count = queue.rend() - std::find_if(queue.rbegin(), queue.rend(), is_later_copy);
         may_take_over = passed_count == 0;
       }
-      if (may_take_over && frame < takeover_frame) {
+      if (may_take_over && frame < takeover_frame &&
+          !(rejection->is_fade && std::ranges::any_of(queue, can_take_over))) {
         next_check_frame_ = std::min(next_check_frame_, takeover_frame);
         return;
       }

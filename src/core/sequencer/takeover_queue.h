@@ -13,9 +13,10 @@ namespace cuelock {
 /// precede the last command of the followed console, which then has lost it, or follow that
 /// command.
 ///
-/// It runs once the followed console has been silent for kCopyWindow. It is refused once a later
-/// command is known to have run: its console copies one, or the followed console has continued for
-/// kCopyWindow without it. The voters repeat what is not logged, so a new leader refills its queue.
+/// It runs once the followed console has been silent for kCopyWindow or, if it is a fade, once a
+/// command behind it can take over. It is refused once a later command is known to have run: its
+/// console copies one, or the followed console has continued for kCopyWindow without it. The voters
+/// repeat what is not logged, so a new leader refills its queue.
 class TakeoverQueue {
  public:
   using Append = std::function<void(Operation)>;
@@ -23,10 +24,10 @@ class TakeoverQueue {
   TakeoverQueue(NodeContext& context, Append append)
       : context_(context), append_(std::move(append)) {}
 
-  /// Only OSC and MSC may wait. Another client may wait for the reply before it sends its copy of
-  /// the last command, so the silence would prove nothing.
+  /// Only OSC, MSC and DMX may wait. Another client may wait for the reply before it sends its copy
+  /// of the last command, so the silence would prove nothing.
   [[nodiscard]] static bool can_hold(const Request& request) {
-    return request.request_id.starts_with("osc-") || request.request_id.starts_with("msc-");
+    return !can_be_retried(request) && !request.request_id.starts_with("http-");
   }
   [[nodiscard]] bool empty() const { return queues_.empty(); }
   /// If so, its further requests must be added too, to keep their order.

@@ -23,6 +23,8 @@ struct HistoryOptions {
   bool names_cues = true;
   /// The desks send different values for each fade, which the counts then ignore.
   bool samples_fades = false;
+  /// Otherwise they choose their request ids, like HTTP clients.
+  bool sends_osc = true;
   Duration max_interval = 400ms;
   int first_seed = 0;
   int history_count = 2;
@@ -38,6 +40,8 @@ struct HistoryCounts {
   /// Other commands that ran after a later command, or for the second time.
   int misordered_command_count = 0;
   std::int64_t lost_command_count = 0;
+  /// Lost GOs beyond the number that were refused with kConsoleNotFollowed.
+  std::int64_t unreported_go_count = 0;
 };
 
 class ConsoleHistoryTest : public ShowScenario {
@@ -117,7 +121,7 @@ class ConsoleHistoryTest : public ShowScenario {
           continue;
         auto request = make_request(command);
         request.console = console == 0 ? "main" : "backup";
-        request.request_id.insert(0, "osc-");
+        if (options.sends_osc) request.request_id.insert(0, "osc-");
         if (auto* cue = std::get_if<Cue>(&request.command);
             cue != nullptr && options.samples_fades) {
           cue->actions[0].opacity += 100 * static_cast<std::int64_t>(console);
@@ -145,10 +149,14 @@ class ConsoleHistoryTest : public ShowScenario {
     }
     std::set<int> fired_cues;
     int last_index = -1;
+    std::int64_t refused_go_count = 0;
     for (const auto& [log_index, logged] : log.interpreter.get_requests()) {
       const auto sent = sent_.find(logged.stamped.request.request_id);
-      if (sent == sent_.end() || !log.interpreter.has_run(logged)) continue;
+      if (sent == sent_.end()) continue;
       const auto [index, expected_number] = sent->second;
+      if (expected_number > 0 && logged.refusal_reason == RefusalReason::kConsoleNotFollowed)
+        ++refused_go_count;
+      if (!log.interpreter.has_run(logged)) continue;
       if (expected_number == 0) {
         if (index <= last_index) ++counts.misordered_command_count;
         lost_indexes.erase(index);
@@ -161,7 +169,9 @@ class ConsoleHistoryTest : public ShowScenario {
       last_index = std::max(last_index, index);
     }
     counts.go_count += std::ssize(sent_gos);
-    counts.lost_go_count += std::ssize(sent_gos) - std::ssize(fired_cues);
+    const auto lost_go_count = std::ssize(sent_gos) - std::ssize(fired_cues);
+    counts.lost_go_count += lost_go_count;
+    counts.unreported_go_count += std::max<std::int64_t>(lost_go_count - refused_go_count, 0);
     counts.lost_command_count += std::ssize(lost_indexes);
   }
 
@@ -169,24 +179,27 @@ class ConsoleHistoryTest : public ShowScenario {
   std::map<std::string, SentCommand> sent_;
 };
 
-/// The fault, `names_cues` and `samples_fades`.
+/// The fault, `names_cues`, `samples_fades` and `sends_osc`.
 class ConsoleFaultTest : public ConsoleHistoryTest,
-                         public testing::WithParamInterface<std::tuple<int, bool, bool>> {
+                         public testing::WithParamInterface<std::tuple<int, bool, bool, bool>> {
  protected:
   static HistoryOptions get_options() {
-    const auto [fault, names_cues, samples_fades] = GetParam();
-    return {static_cast<HistoryFault>(fault), names_cues, samples_fades};
+    const auto [fault, names_cues, samples_fades, sends_osc] = GetParam();
+    return {static_cast<HistoryFault>(fault), names_cues, samples_fades, sends_osc};
   }
 };
 
 INSTANTIATE_TEST_SUITE_P(Histories, ConsoleFaultTest,
-                         testing::Combine(testing::Range(0, 7), testing::Bool(), testing::Bool()));
+                         testing::Combine(testing::Range(0, 7), testing::Bool(), testing::Bool(),
+                                          testing::Bool()));
 
 TEST_P(ConsoleFaultTest, NoGoFiresTwiceOrOutOfOrderAndAFailureLosesNone) {
   const auto options = get_options();
   const auto counts = run_histories(options);
   EXPECT_EQ(counts.repeated_go_count, 0);
   EXPECT_EQ(counts.misordered_go_count, 0);
+  if (options.fault == HistoryFault::kLossOnBothConsoles) return;
+  EXPECT_EQ(counts.unreported_go_count, 0);
   if (options.fault > HistoryFault::kLeaderFailure) return;
   EXPECT_EQ(counts.lost_go_count, 0);
   EXPECT_EQ(counts.misordered_command_count + counts.lost_command_count, 0);
@@ -200,10 +213,11 @@ TEST_P(ConsoleFaultTest, DISABLED_PrintsCounts) {
   options.history_count = 10;
   options.first_seed = seed * options.history_count;
   const auto counts = run_histories(options);
-  fmt::print("RESULT {} {} {} {} {} {} {} {} {}\n", static_cast<int>(options.fault),
-             options.names_cues, options.samples_fades, counts.go_count, counts.repeated_go_count,
-             counts.misordered_go_count, counts.lost_go_count, counts.misordered_command_count,
-             counts.lost_command_count);
+  fmt::print("RESULT {} {} {} {} {} {} {} {} {} {} {}\n", static_cast<int>(options.fault),
+             options.names_cues, options.samples_fades, options.sends_osc, counts.go_count,
+             counts.repeated_go_count, counts.misordered_go_count, counts.lost_go_count,
+             counts.misordered_command_count, counts.lost_command_count,
+             counts.unreported_go_count);
 }
 
 }  // namespace

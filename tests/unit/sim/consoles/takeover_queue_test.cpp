@@ -21,10 +21,20 @@ class ConsoleTakeoverTest : public ShowScenario {
   /// Like a desk, it does not wait for the reply. The next command follows after 20 ms.
   const Attempt& submit_verb(const std::string& console, TransportVerb verb,
                              const std::string& cue_number = {}) {
-    auto request = make_transport(verb, cue_number, console);
-    request.request_id.insert(0, "osc-");
-    const auto& attempt =
-        cluster_->submit_request(console == "backup" ? backup_voter_ : get_leader(), request);
+    return submit_request(make_transport(verb, cue_number, console));
+  }
+
+  const Attempt& submit_fade(const std::string& console, std::int64_t opacity) {
+    auto request = make_request(
+        Cue{{{.type = ActionType::kFade, .surfaces = {kSurface0}, .opacity = opacity}}});
+    request.console = console;
+    return submit_request(request);
+  }
+
+  const Attempt& submit_request(Request request) {
+    request.request_id.insert(0, id_prefix_);
+    const auto& attempt = cluster_->submit_request(
+        request.console == "backup" ? backup_voter_ : get_leader(), request);
     advance_time(20ms);
     return attempt;
   }
@@ -34,6 +44,7 @@ class ConsoleTakeoverTest : public ShowScenario {
     return compute_playback().cue_numbers;
   }
 
+  std::string id_prefix_ = "osc-";
   NodeId backup_voter_;
   ShowFrame first_frame_;
 };
@@ -103,6 +114,34 @@ TEST_F(ConsoleTakeoverTest, WaitingGoDoesNotUndoTheStopOrPanicOfAnotherConsole) 
     advance_time(40ms);
     submit_verb("other", verb);
     EXPECT_THAT(list_final_cues(), testing::Each("1"));
+    submit_verb("main", kGo, "1");
+  }
+}
+
+TEST_F(ConsoleTakeoverTest, GoBehindAnotherWaitingCommandDoesNotUndoAStop) {
+  submit_verb("backup", kStopCue, "1");
+  submit_verb("backup", kGo, "2");
+  advance_time(40ms);
+  submit_verb("other", kStop);
+  EXPECT_THAT(list_final_cues(), ElementsAre("1"));
+  EXPECT_EQ(get_show_status().skipped_command.value().reply.cue_number, "2");
+}
+
+TEST_F(ConsoleTakeoverTest, GoIsOnTimeIfTheMainDeskFailsDuringASampledFade) {
+  submit_verb("backup", kGo, "1");
+  submit_fade("main", 9);
+  submit_fade("backup", 8);
+  submit_fade("backup", 7);
+  EXPECT_THAT(wait_for_reply(submit_verb("backup", kGo, "2")), is_on_time());
+  EXPECT_THAT(list_final_cues(), ElementsAre("1", "2"));
+  EXPECT_EQ(compute_playback().opacities[0], 7);
+}
+
+TEST_F(ConsoleTakeoverTest, MscAndDmxCommandsWaitToo) {
+  for (const auto* id_prefix : {"msc-", "dmx-"}) {
+    id_prefix_ = id_prefix;
+    EXPECT_THAT(wait_for_reply(submit_verb("backup", kGo, "2")), is_acknowledged());
+    advance_time(600ms);
     submit_verb("main", kGo, "1");
   }
 }
