@@ -60,13 +60,21 @@ Under loss, following trades repeated GOs for skipped ones. Without cue numbers,
 - Two operators who use the desks of a group independently must be 500 ms apart, or the second waits or is refused.
 - An HTTP or WebSocket command is refused if the main console fails within 500 ms of a command, other than a fade, that this console has not sent.
 - A panic that the followed console lost still runs, also after that console's next GO, which then does not fire again.
-- After the isolation of its voter, a desk's next unnumbered GO can match the other desk's previous one, and one GO is lost.
+- After the isolation of its voter, a desk's next unnumbered GO can match the other desk's previous one, and [one GO is skipped](bugs/shifted-unnumbered-go-is-skipped.md).
 - The [late retry](bugs/grouped-go-retry.md) and the [copy from a closed stream](bugs/closed-stream-copy-fires-again.md) are over 500 ms late, so they stay open in both designs.
+
+## Review
+
+| Finding | Result |
+| --- | --- |
+| If the main desk failed during a sampled fade, the backup's GO waited behind its own fades for up to 500 ms. The histories do not measure delay. | The fades run as soon as a transport command behind them can take over. |
+| A GO behind another waiting command ran after another console's later Stop. | No request of a queue takes over if one of them would undo a Stop. |
+| The histories sent only OSC. | With HTTP ids too, no GO of 1,110 to 1,135 per cell is lost, repeated or misordered when a desk, its voter or the leader fails. |
+| The random seeds never reached the queue. | Rigs with an even number of surfaces now send OSC ids. 900 seeds held 5,623 requests and passed. |
 
 ## Strictness of the tests
 
-- The duplicate checker restates the filter's rules, as the old one did. It checks that a held command ran no earlier than its timeout, but permits the
-  refusal of any command that could not take over at once. `ConsoleFaultTest` and `ConsoleTakeoverTest` compare the result with what the desks meant.
-- The random seeds send no OSC ids, so only those two test the queue.
+- The duplicate checker restates the filter's rules, as the old one did. A held command runs no earlier than its timeout, and is refused only after a later
+  command, a copy, a Stop or a panic. `ConsoleFaultTest` and `ConsoleTakeoverTest` compare the result with what the desks meant.
 - The tests that a lost message is masked now require that it is skipped and reported, which is the intended change.
-- The timing checker allows a request that the leader has held 1 s more. The resolution checker has lost an exemption.
+- The timing checker allows an OSC, MSC or DMX request 1 s more if the leader held one as it arrived. The resolution checker has lost an exemption.

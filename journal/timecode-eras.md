@@ -34,3 +34,4 @@ because the layers have moved on.
 
 `ChaseEraTest` compares the layers with the source's position, for one sink and a pair, with right wall clocks and with a step of 10 s.
 `TimecodeChecker` no longer accepts an early run in place of a run on time. It does not count what a sequence runs after a skip, and refuses an update in another era.
+The dense songs bound the cues that each outage hides: 4 for an immediate restart, at 30 cues per second. A restart of one node ends no sequence.

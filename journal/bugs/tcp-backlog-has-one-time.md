@@ -15,6 +15,7 @@ decides, a request that starts playback takes the earliest possible time and any
 
 **Cost.** No fix can recover the order of a command that has input on both sides. A GO that really followed a Stop on
 another connection ran before it without a report, so a start whose order with a Stop or a pause is unknown is now refused.
+That first applied to any delay of 5 ms and to any Stop cue, so a GO could be refused without a fault. It now needs a detected stall.
 A datagram counted as the first of its socket, so beside UDP faders a GO ran after a later Stop. It now records whether another preceded it.
 
 The first version also moved a GO before [a datagram](stalled-go-passes-datagram.md) and

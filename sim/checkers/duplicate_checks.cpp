@@ -113,6 +113,8 @@ class DuplicateRules {
       check_takeover(presses, *uncopied);
       expected = RefusalReason::kNone;
     }
+    if (reason == RefusalReason::kConsoleNotFollowed && reason == expected)
+      check_refusal(logged, *uncopied);
     if (reason != expected) {
       throw Violation("{} has the refusal reason {}; the rules for duplicates give {}",
                       describe_request(logged), static_cast<int>(reason),
@@ -132,6 +134,11 @@ class DuplicateRules {
         add_original(press, index, group, is_followed);
       }
     }
+    const auto is_stop = [](TransportVerb verb) {
+      return verb == TransportVerb::kStop || is_panic(verb);
+    };
+    if (!is_refused && has_verb(stamped.request, is_stop))
+      stop_frame_ = std::max(stop_frame_, stamped.received_frame);
     if (!is_refused && is_undone_by_panic(logged)) playback_.push_back(&logged);
   }
 
@@ -238,24 +245,39 @@ class DuplicateRules {
     return nullptr;
   }
 
-  /// Whether a transport command of the same console was waiting behind `logged`.
-  [[nodiscard]] bool has_waiting_command(const LoggedRequest& logged) const {
+  /// Whether `predicate` holds for a request that was waiting behind `logged`, from its console.
+  [[nodiscard]] bool has_waiting_request(const LoggedRequest& logged, const auto& predicate) const {
     const auto& requests = interpreter_.get_requests();
-    return std::any_of(requests.upper_bound(logged.position.index), requests.end(),
-                       [&](const auto& entry) {
-                         const LoggedRequest& later = entry.second;
-                         return later.has_command<TransportCommand>() &&
-                                later.stamped.request.console == logged.stamped.request.console &&
-                                later.stamped.received_frame < logged.stamped.assigned_frame;
-                       });
+    return std::any_of(
+        requests.upper_bound(logged.position.index), requests.end(), [&](const auto& entry) {
+          const LoggedRequest& later = entry.second;
+          return later.stamped.request.console == logged.stamped.request.console &&
+                 later.stamped.received_frame < logged.stamped.assigned_frame && predicate(later);
+        });
+  }
+
+  /// A command that can wait is refused only if a later one is known to have run or to stop it.
+  void check_refusal(const LoggedRequest& logged, const Press& uncopied) const {
+    const auto window = frame_rate_.count_frames(kGroupWindow);
+    const auto frame = logged.stamped.received_frame;
+    const auto ends_wait = [](const LoggedRequest& later) {
+      return later.refusal_reason == RefusalReason::kDuplicateGo ||
+             has_verb(later.stamped.request, is_panic);
+    };
+    if (can_wait_for_takeover(logged.stamped.request) && uncopied.get_frame() <= frame + window &&
+        stop_frame_ < frame - window && !has_waiting_request(logged, ends_wait))
+      throw Violation("{} was refused although the followed console was silent",
+                      describe_request(logged));
   }
 
   /// The followed console must have fallen silent in time, and have stayed so, unless a command
   /// takes over with the fades before it.
   void check_takeover(const std::vector<Press>& presses, const Press& uncopied) const {
     const auto& logged = *presses.front().logged;
-    const bool may_be_early =
-        std::ranges::all_of(presses, &Press::is_fade) && has_waiting_command(logged);
+    const bool may_be_early = std::ranges::all_of(presses, &Press::is_fade) &&
+                              has_waiting_request(logged, [](const LoggedRequest& later) {
+                                return later.has_command<TransportCommand>();
+                              });
     const auto window = frame_rate_.count_frames(kGroupWindow);
     if (uncopied.get_frame() > logged.stamped.received_frame + window ||
         (logged.stamped.assigned_frame <= uncopied.get_frame() + window && !may_be_early)) {
@@ -340,9 +362,17 @@ class DuplicateRules {
   std::vector<Go> gos_;
   std::vector<Press> skipped_;
   std::vector<const LoggedRequest*> playback_;
+  /// The latest `received_frame` of an accepted Stop or panic.
+  ShowFrame stop_frame_;
 };
 
 }  // namespace
+
+bool can_wait_for_takeover(const Request& request) {
+  return std::ranges::any_of(std::array{"osc-", "msc-", "dmx-"}, [&](const char* prefix) {
+    return request.request_id.starts_with(prefix);
+  });
+}
 
 void check_duplicate_gos(const verify::LogInterpreter& interpreter,
                          const std::map<LogIndex, Show>& shows, const Rig& rig) {

@@ -9,4 +9,7 @@ namespace cuelock::sim {
 void check_duplicate_gos(const verify::LogInterpreter& interpreter,
                          const std::map<LogIndex, Show>& shows, const Rig& rig);
 
+/// Whether `request` came by OSC, MSC or DMX.
+[[nodiscard]] bool can_wait_for_takeover(const Request& request);
+
 }  // namespace cuelock::sim

@@ -1,5 +1,6 @@
 #include "sim/checkers/timing_checker.h"
 
+#include "sim/checkers/duplicate_checks.h"
 namespace cuelock::sim {
 namespace {
 
@@ -305,7 +306,8 @@ void TimingChecker::check_cue_deadline(const Attempt& attempt) const {
   if (reply.reason == kScheduleFull && exceeds_restore_limit(attempt.request)) return;
   // `check_duplicate_gos` checks the least wait of a request that the leader has held.
   const auto hold_time = hold_times_.lower_bound(attempt.sent_at);
-  const auto wait = hold_time != hold_times_.end() && *hold_time <= attempt.sent_at + kCommitTimeout
+  const auto wait = can_wait_for_takeover(attempt.request) && hold_time != hold_times_.end() &&
+                            *hold_time <= attempt.sent_at + kCommitTimeout
                         ? kMaxTakeoverWait + (2 * rig_.frame_rate.get_period())
                         : Duration();
   const auto due_frame = std::max(

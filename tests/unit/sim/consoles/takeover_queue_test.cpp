@@ -1,5 +1,7 @@
 // An OSC desk takes over its group although it has not sent the group's last command.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/show_scenario.h"
 
 namespace cuelock::sim {
@@ -166,6 +168,20 @@ TEST_F(ConsoleTakeoverTest, CommandDoesNotWaitForAFadeAndTheCopyOfThatFadeRunsAg
   EXPECT_THAT(send_fade("backup"), is_on_time());
   advance_time(200ms);
   EXPECT_EQ(compute_playback().opacities[1], 7);
+}
+
+using KnownBugConsoleTakeoverTest = ConsoleTakeoverTest;
+
+TEST_F(KnownBugConsoleTakeoverTest, UnnumberedGoFiresAfterOneConsoleLostThePreviousOne) {
+  advance_time(150ms);
+  for (const auto* console : {"backup", "main"}) {
+    submit_verb(console, kGo);
+    submit_verb(console, kStopCue, "1");
+  }
+  const auto cue_count = list_final_cues().size();
+  constexpr auto kJournalPath = "journal/bugs/shifted-unnumbered-go-is-skipped.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cue_count, 2) << kJournalPath, kJournalPath);
+  EXPECT_TRUE(get_show_status().skipped_command);
 }
 
 }  // namespace
