@@ -70,7 +70,8 @@ Under loss, following trades repeated GOs for skipped ones. Without cue numbers,
 | If the main desk failed during a sampled fade, the backup's GO waited behind its own fades for up to 500 ms. The histories do not measure delay. | The fades run as soon as a transport command behind them can take over. |
 | A GO behind another waiting command ran after another console's later Stop. | No request of a queue takes over if one of them would undo a Stop. |
 | The histories sent only OSC. | With HTTP ids too, no GO of 1,110 to 1,135 per cell is lost, repeated or misordered when a desk, its voter or the leader fails. |
-| The random seeds never reached the queue. | Rigs with an even number of surfaces now send OSC ids. 900 seeds held 5,623 requests and passed. |
+| The random seeds never reached the queue. | Rigs with an even number of surfaces now send OSC ids. 900 seeds held 5,623 requests. |
+| A stricter checker found, in 5 of 373 seeds, a command that was refused because an `ambiguous_retry` behind it counted as a copy. | The queue applies the refusals that precede the filter. |
 
 ## Strictness of the tests
 

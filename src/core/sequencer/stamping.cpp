@@ -320,6 +320,7 @@ std::optional<ConsoleFilter::Rejection> find_console_rejection(Request request,
   assign_frames(stamped, source.received_frame, inputs);
   if (!state.broadcast_filter.list_originals(stamped).empty())
     return ConsoleFilter::Rejection{RefusalReason::kBroadcastCopy};
+  if (source.is_ambiguous) return ConsoleFilter::Rejection{RefusalReason::kAmbiguousRetry};
   if (!expand_groups(stamped.request, state.shows.get_loaded()->get_show().surface_groups))
     return ConsoleFilter::Rejection{RefusalReason::kUnknownGroup};
   return filter_console(stamped, source, inputs);

@@ -139,6 +139,16 @@ TEST_F(ConsoleTakeoverTest, GoIsOnTimeIfTheMainDeskFailsDuringASampledFade) {
   EXPECT_EQ(compute_playback().opacities[0], 7);
 }
 
+TEST_F(ConsoleTakeoverTest, AmbiguousRetryDoesNotCountAsACopy) {
+  auto retry = make_transport(kGo, "1", "backup");
+  wait_for_reply(submit_request(retry));
+  send_transport(kStartPerformance);
+  submit_verb("main", kGo, "1");
+  const auto& go = submit_verb("backup", kGo, "2");
+  EXPECT_THAT(wait_for_reply(submit_request(retry)), is_refused(RefusalReason::kAmbiguousRetry));
+  EXPECT_THAT(wait_for_reply(go), is_acknowledged());
+}
+
 TEST_F(ConsoleTakeoverTest, MscAndDmxCommandsWaitToo) {
   for (const auto* id_prefix : {"msc-", "dmx-"}) {
     id_prefix_ = id_prefix;
