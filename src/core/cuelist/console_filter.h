@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/state_fields.h"
 #include "cuelist/loaded_show.h"
 #include "model/broadcast_id.h"
 #include "model/operation.h"
@@ -166,6 +167,10 @@ class ConsoleFilter {
   Playback last_playback_;
   Playback other_playback_;
   ShowFrame stop_frame_;
+
+  CUELOCK_STATE_FIELDS(frame_rate_, lead_frames_, voter_count_, originals_, go_ids_, command_ids_,
+                       expected_copies_, presses_, skipped_, last_operations_, followed_consoles_,
+                       last_playback_, other_playback_, stop_frame_)
 };
 
 /// False if a voter has generated `request_id`, so that the sender cannot send it again.
