@@ -72,6 +72,7 @@ Under loss, following trades repeated GOs for skipped ones. Without cue numbers,
 | The histories sent only OSC. | With HTTP ids too, no GO of 1,110 to 1,135 per cell is lost, repeated or misordered when a desk, its voter or the leader fails. |
 | The random seeds never reached the queue. | Rigs with an even number of surfaces now send OSC ids. 900 seeds held 5,623 requests. |
 | A stricter checker found, in 5 of 373 seeds, a command that was refused because an `ambiguous_retry` behind it counted as a copy. | The queue applies the refusals that precede the filter. |
+| In 2 more seeds, two waiting requests counted as copies of one original. | Only the first copy refuses what precedes it. |
 
 ## Strictness of the tests
 

@@ -61,7 +61,7 @@ void TakeoverQueue::append_requests(Queue& queue, bool may_wait, const StampInpu
                inputs.state_machine.get_state().console_filter.get_stop_frame() &&
            starts_playback(held.request);
   };
-  // The number of requests at the front that precede a copy, or are one.
+  // The number of requests at the front that precede a copy.
   std::ptrdiff_t passed_count = 0;
   for (; !queue.empty(); queue.pop_front(), --passed_count) {
     auto& [request, source] = queue.front();
@@ -74,7 +74,9 @@ void TakeoverQueue::append_requests(Queue& queue, bool may_wait, const StampInpu
                       rejection->uncopied_frame <= source.received_frame + window &&
                       std::ranges::none_of(queue, precedes_stop);
       if (may_take_over) {
-        passed_count = queue.rend() - std::find_if(queue.rbegin(), queue.rend(), is_later_copy);
+        // Only the first copy is certain, because a later request may match the same original.
+        const auto copy = std::ranges::find_if(queue, is_later_copy);
+        passed_count = copy == queue.end() ? 0 : copy - queue.begin();
         may_take_over = passed_count == 0;
       }
       if (may_take_over && frame < takeover_frame &&
