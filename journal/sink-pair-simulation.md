@@ -38,7 +38,7 @@ message types that one sink uses, so the new types shift no seed.
 | 51313 | One blank tick after a doubt that ended 2.6 ms before it. | A sink announces to one slot, and its last repair for the other had passed. | Fixed: so late, it announces to both. |
 | Directed | After a lost pair had left service, the next cue was 0.7 s late. | The backoff of the missed cutoffs outlived their cause. | Fixed: an exclusion resets it. |
 | Directed | A cue took 188 ms while the leader's rack lost 20%. | Seven copies of a forwarded request were lost, each after a longer backoff, and the leader held all later ones. | Fixed: the oldest has no backoff. |
-| Directed | [Late cues while a link of the leader is down or flaps](bugs/late-cues-without-a-leader-link.md) | | Open |
+| Directed | [Late cues while a link of the leader is down or flaps](bugs/late-cues-without-a-leader-link.md) | | Fixed |
 | Directed | Blank surfaces when the witness fails during a burst, with 48 surfaces on the slow network | See below. | Open; only with `CUELOCK_PAIR_ARENA` |
 
 `PairRegressionTest` has the four fixes from seed 11796 on. A seed reproduces only on the commit that found it.

@@ -59,7 +59,8 @@ std::string format_message(const AppendReply& reply) {
 }
 
 std::string format_message(const Handover& handover) {
-  return "Handover term=" + format_term(handover.term);
+  return fmt::format("Handover term={} resignation={}", format_term(handover.term),
+                     handover.is_resignation);
 }
 
 std::string format_message(const ForwardedRequests& forwarded) {
@@ -217,6 +218,12 @@ std::string format_message(const MemberUpdate& update) {
 
 std::string format_message(const MessageBundle& /*bundle*/) {
   return "MessageBundle";
+}
+
+std::string format_message(const RelayedMessage& message) {
+  return fmt::format(
+      "RelayedMessage sender={} receiver={} {}", message.sender.value, message.receiver.value,
+      std::visit([](const auto& content) { return format_message(content); }, message.content));
 }
 
 std::string format_message(const SinkProbe& /*probe*/) {

@@ -42,6 +42,10 @@ void ElectionTimer::observe_leader_exit() {
   exit_time_ = exit_time_.value_or(std::max(context_.now, get_overdue_time()));
 }
 
+void ElectionTimer::observe_resignation(bool is_candidate) {
+  if (!std::exchange(has_leader_resigned_, true) && is_candidate) succession_time_ = context_.now;
+}
+
 void ElectionTimer::observe_poll(bool has_leader) {
   const auto stall = context_.now - std::exchange(poll_time_, context_.now) - get_max_sleep();
   if (has_leader && stall > kHeartbeatTolerance)
@@ -65,6 +69,8 @@ void ElectionTimer::count_election() {
 void ElectionTimer::restart() {
   contact_time_ = context_.now;
   exit_time_.reset();
+  has_leader_resigned_ = false;
+  succession_time_ = kDistantFuture;
 }
 
 void ElectionTimer::start_attempt() {
@@ -84,6 +90,9 @@ LocalTime ElectionTimer::get_deadline(RecoveryState recovery_state) const {
       attempt_time_);
   const auto timeout = get_timeout();
   if (election_count_ == 0 && attempt_time_ < contact_time_) {
+    // All campaign at once, because loss leaves it open who has the longest log. The others yield.
+    if (succession_time_ != kDistantFuture && recovery_state == RecoveryState::kAdmitted)
+      return deferral_end_.value_or(succession_time_);
     // The first attempt goes by rank, so that votes do not split.
     return std::max(std::min(start + timeout, exit_time_.value_or(kDistantFuture)),
                     deferral_end_.value_or(kDistantPast)) +
@@ -96,6 +105,7 @@ LocalTime ElectionTimer::get_deadline(RecoveryState recovery_state) const {
 }
 
 bool ElectionTimer::is_leader_expected(bool leader_exited) const {
+  if (has_leader_resigned_) return false;
   // A report of an exit is not authenticated, so it cannot depose a leader whose heartbeats arrive.
   return context_.now - contact_time_ < (leader_exited && election_count_ == 0
                                              ? kHeartbeatInterval + (kHeartbeatTolerance / 2)

@@ -17,6 +17,8 @@ class ElectionTimer {
   void observe_leader(NodeId leader);
   /// Shortens the timeout until the leader is heard again.
   void observe_leader_exit();
+  /// Ends the timeout. Without `is_candidate`, this voter only supports others at once.
+  void observe_resignation(bool is_candidate);
   /// Requires a poll at least once per `get_max_sleep`. A stall of this voter does not count as the
   /// leader's silence: whatever stalled it may have stalled the leader too.
   void observe_poll(bool has_leader);
@@ -56,6 +58,9 @@ class ElectionTimer {
   LocalTime attempt_time_ = kDistantPast;
   std::optional<LocalTime> exit_time_;
   std::optional<LocalTime> deferral_end_;
+  bool has_leader_resigned_ = false;
+  /// The first attempt after a resignation.
+  LocalTime succession_time_ = kDistantFuture;
   int election_count_ = 0;
   Duration peak_gap_;
   LocalTime peak_time_;

@@ -75,6 +75,7 @@ void Leader::receive_reply(const Origin& origin, const AppendReply& reply) {
   progress.has_fast_sink_link = reply.has_fast_sink_link;
   progress.reply_time = context_.now;
 
+  losses_.observe_reply(origin, reply);
   auto& link = links_[origin.node.value];
   link.unanswered_since = kDistantFuture;
   if (reply.request_sent_at) link.round_trips.add_sample(origin.arrival - *reply.request_sent_at);
@@ -97,6 +98,7 @@ void Leader::poll() {
     if (link.unanswered_since == own.reply_time)
       link.unanswered_since = std::max(link.unanswered_since, context_.now - kSendTolerance);
   }
+  losses_.poll(context_.now - kSendTolerance, std::max(get_reply_timeout(), kMinSilenceTimeout));
   own = {context_.incarnation,
          store_.get_recovery_state(),
          store_.get_log().get_last_index(),
@@ -150,6 +152,7 @@ void Leader::send_requests(LogIndex commit_index, const LeaderNotice& notice, Du
     for (const auto voter : voters) {
       auto& unanswered_since = links_[voter.value].unanswered_since;
       unanswered_since = std::min(unanswered_since, context_.now);
+      losses_.observe_request(voter);
     }
     context_.wake_at(context_.now + kSendTolerance);
     for (auto& slice : slices) {

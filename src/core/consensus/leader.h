@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/round_trip_estimator.h"
+#include "consensus/loss_detector.h"
 #include "consensus/quorum.h"
 #include "consensus/voter_store.h"
 
@@ -26,6 +27,7 @@ class Leader {
   /// The highest entry of this term that is durable on a quorum, or 0.
   [[nodiscard]] LogIndex find_commit_index() const;
   [[nodiscard]] bool has_live_quorum() const;
+  [[nodiscard]] const LossDetector& get_losses() const { return losses_; }
   /// The time within which a majority answers, or 0 until that is measured.
   [[nodiscard]] Duration get_reply_timeout() const;
   [[nodiscard]] VoterSet get_healthy_voters(LogIndex commit_index) const;
@@ -85,6 +87,7 @@ class Leader {
   std::vector<Progress> progress_;
   std::vector<Pipeline> pipelines_;
   std::vector<Link> links_;
+  LossDetector losses_{context_};
   std::int64_t sent_count_ = 0;
   LogIndex sent_commit_index_;
   bool sent_accepting_ = false;

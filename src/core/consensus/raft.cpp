@@ -8,6 +8,10 @@ namespace {
 
 /// How far a follower with a conflicting entry asks the leader to go back per round trip.
 constexpr std::int64_t kBacktrackEntryCount = 256;
+constexpr Duration kResignationInterval = 1ms;
+constexpr Duration kResignationDuration = 20ms;
+/// If the successor loses packets too, the whole network does, and no election would help.
+constexpr Duration kSharedLossDuration = 2s;
 
 }  // namespace
 
@@ -34,11 +38,7 @@ void Raft::receive_message(const Origin& origin, const Message& message) {
                      check_needless_election(origin);
                    }
                  },
-                 [&](const Handover& handover) {
-                   if (handover.term != store_.get_term()) return;
-                   role_.emplace<Candidate>(context_, store_, reply_timeout_)
-                       .start_vote(QuorumRule::kOrdinary);
-                 },
+                 [&](const Handover& handover) { handle_handover(origin.node, handover); },
                  [&](const ReadmissionQuery& query) {
                    if (!get_leader()) marker_verifier_.answer_query(origin, query);
                  },
@@ -93,12 +93,14 @@ void Raft::handle_append(const Origin& origin, const AppendRequest& request) {
                                                    .recovery_state = store_.get_recovery_state()});
     return;
   }
+  if (request.term == resigned_term_) return;
   observe_term(request.term);
   timer_.observe_leader(origin.node);
   silent_leader_.reset();
   auto& follower = become_follower();
   follower.leader = origin.node;
   follower.request_sent_at = std::max(follower.request_sent_at, {request.sent_at});
+  follower.first_request_sent_at = std::min(follower.first_request_sent_at, request.sent_at);
   follower.probe_timer.reset();
   if (request.sequence >= follower.last_sequence) {
     follower.last_sequence = request.sequence;
@@ -201,9 +203,14 @@ void Raft::poll_leader(Leader& leader) {
   commit_index_ = std::max(commit_index_, leader.find_commit_index());
   healthy_voters_ = leader.get_healthy_voters(commit_index_);
   check_readmission(leader.get_readmit_index());
+  const bool is_lossy = leader.get_losses().is_own_rack_lossy();
+  const bool is_loss_shared = shared_loss_time_ > context_.now - kSharedLossDuration;
+  if (is_lossy && is_loss_shared) shared_loss_time_ = context_.now;
   if (!leader.has_live_quorum()) {
     context_.record_event("leader_lost_quorum");
     step_down();
+  } else if (is_lossy && !is_loss_shared) {
+    resign_leadership();
   } else if (const auto successor = leader.find_successor(commit_index_)) {
     context_.record_event("slow_disk_handover");
     hand_over(*successor);
@@ -218,6 +225,7 @@ void Raft::poll_leader(Leader& leader) {
 void Raft::offer_leadership(VoterSet voters) {
   const auto* leader = std::get_if<Leader>(&role_);
   if (leader == nullptr || voters.none()) return;
+  voters &= ~leader->get_losses().get_lossy_voters();
   if (const auto follower = leader->find_fast_follower(commit_index_, voters,
                                                        sink_round_trips_.is_fast(context_.now))) {
     context_.record_event("placement_handover");
@@ -228,6 +236,36 @@ void Raft::offer_leadership(VoterSet voters) {
 void Raft::hand_over(NodeId successor) {
   context_.send_message(successor, Handover{store_.get_term()});
   step_down();
+}
+
+void Raft::handle_handover(NodeId leader, const Handover& handover) {
+  if (handover.term != store_.get_term()) return;
+  if (!handover.is_resignation) {
+    role_.emplace<Candidate>(context_, store_, reply_timeout_).start_vote(QuorumRule::kOrdinary);
+    return;
+  }
+  const bool is_other_rack = context_.rig.get_rack(leader) != context_.rig.get_rack(context_.id);
+  if (is_other_rack) shared_loss_time_ = context_.now;
+  if (std::exchange(resigned_term_, handover.term) == handover.term) return;
+  timer_.observe_resignation(is_other_rack);
+  silent_leader_.reset();
+  if (get_leader()) step_down();
+}
+
+void Raft::resign_leadership() {
+  context_.record_event("lossy_leader_resigned");
+  step_down();
+  timer_.observe_resignation(false);
+  become_follower().resignation_end = context_.now + kResignationDuration;
+}
+
+void Raft::repeat_resignation(Follower& follower) {
+  if (context_.now >= follower.resignation_end ||
+      !context_.check_interval(follower.next_resignation_time, kResignationInterval))
+    return;
+  auto voters = context_.rig.list_nodes(Role::kVoter);
+  std::erase(voters, context_.id);
+  context_.multicast_message(voters, Handover{store_.get_term(), true});
 }
 
 void Raft::observe_clock_reply(const Origin& origin, const ClockReply& reply) {
@@ -250,7 +288,10 @@ void Raft::flush(const LeaderNotice& notice) {
     leader->send_requests(commit_index_, notice, timer_.get_peak_gap());
     return;
   }
-  if (auto* follower = std::get_if<Follower>(&role_)) send_replies(*follower);
+  if (auto* follower = std::get_if<Follower>(&role_)) {
+    repeat_resignation(*follower);
+    send_replies(*follower);
+  }
   context_.wake_at(timer_.get_deadline(store_.get_recovery_state()));
   if (get_leader()) context_.wake_at(context_.now + ElectionTimer::get_max_sleep());
 }
@@ -275,9 +316,14 @@ void Raft::send_replies(Follower& follower) {
         *follower.leader,
         AppendReply{state.term, follower.received_index, durable_index, follower.resend_after,
                     store_.get_recovery_state(), store_.get_sync_duration(),
-                    sink_round_trips_.is_fast(context_.now), follower.request_sent_at},
+                    sink_round_trips_.is_fast(context_.now), follower.request_sent_at,
+                    follower.request_sent_at
+                        ? *follower.request_sent_at - follower.first_request_sent_at
+                        : Duration(),
+                    probe_due},
         probe_due ? Delivery::kProbe : Delivery::kUrgent);
     follower.request_sent_at.reset();
+    follower.first_request_sent_at = kDistantFuture;
     follower.resend_after.reset();
     follower.reported_durable_index = durable_index;
   }

@@ -68,7 +68,11 @@ class Raft {
     std::optional<LogIndex> resend_after;
     /// Set while a request is unanswered: the latest `sent_at`.
     std::optional<LocalTime> request_sent_at;
+    LocalTime first_request_sent_at = kDistantFuture;
     RetransmissionTimer probe_timer;
+    /// Until then, this voter repeats that it has resigned.
+    LocalTime resignation_end = kDistantPast;
+    LocalTime next_resignation_time = kDistantPast;
     /// The candidate that gets this voter's reply when the vote is durable.
     std::optional<NodeId> waiting_candidate;
   };
@@ -89,6 +93,9 @@ class Raft {
   void poll_election(bool may_campaign, const RecoveryPermission& permission);
   void poll_leader(Leader& leader);
   void hand_over(NodeId successor);
+  void handle_handover(NodeId leader, const Handover& handover);
+  void resign_leadership();
+  void repeat_resignation(Follower& follower);
   void check_readmission(LogIndex readmit_index);
   void send_replies(Follower& follower);
   Follower& become_follower();
@@ -105,6 +112,10 @@ class Raft {
   Duration reply_timeout_ = kMinReplyTimeout;
   std::optional<SilentLeader> silent_leader_;
   std::int64_t needless_election_count_ = 0;
+  /// When a leader in another rack last resigned, or this one then lost packets too.
+  LocalTime shared_loss_time_ = kDistantPast;
+  /// The leader of this term has resigned, so its delayed requests restart no timeout.
+  std::optional<Term> resigned_term_;
 };
 
 }  // namespace cuelock

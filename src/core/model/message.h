@@ -133,11 +133,17 @@ struct AppendReply {
   bool has_fast_sink_link = false;
   /// The `sent_at` of the latest request, if this is the first reply to it.
   std::optional<LocalTime> request_sent_at;
+  /// It also answers the requests that were sent up to this much earlier.
+  Duration request_span{};
+  /// The leader's heartbeat is overdue.
+  bool is_probe = false;
 };
 
 /// Asks the receiver to start an election at once.
 struct Handover {
   Term term;
+  /// The leader's rack loses packets. Every voter gets this, and those in other racks campaign.
+  bool is_resignation = false;
 };
 
 /// From a voter that may have run on another host since its log ended at `position`.
@@ -177,6 +183,18 @@ struct ForwardedRequests {
   std::int64_t uncertainty_frames = 0;
   /// Arrival::has_later_input. Without it, a TCP request has an exact time.
   bool has_later_input = false;
+};
+
+/// The second copy of a message between a leader and a follower, through another voter.
+struct RelayedMessage {
+  using Content = std::variant<AppendRequest, AppendReply, ForwardedRequests>;
+
+  NodeId sender;
+  Incarnation sender_incarnation;
+  NodeId receiver;
+  Content content;
+  /// The sender has had no direct message from the receiver for a heartbeat interval.
+  bool is_receiver_unheard = false;
 };
 
 /// From a reader's voter to all others, so that a new leader is already locked.
@@ -489,6 +507,6 @@ using Message =
                  TimecodeReport, OutputReport, SinkCommand, SinkCommandReply, RegisterUpdate,
                  RetryQuery, RetryReport, LevelCopy, LevelCopyReply, ReadmissionQuery,
                  ReadmissionReport, MemberUpdate, SinkProbe, SinkObservation, NetworkReport,
-                 LinkReport, MessageBundle>;
+                 LinkReport, MessageBundle, RelayedMessage>;
 
 }  // namespace cuelock

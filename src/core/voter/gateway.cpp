@@ -96,13 +96,14 @@ std::vector<ForwardedRequests> Gateway::poll(const View& view) {
   const bool scans_all = view != view_ || context_.now >= next_scan_time_;
   const bool leader_changed =
       view.term != view_.term || view.unavailability != view_.unavailability;
+  const bool has_new_route = view.is_relayed && !view_.is_relayed;
   view_ = view;
   unlogged_count_ = scans_all ? 0 : unlogged_count_ - new_count_;
   const auto first =
       scans_all ? attempts_.begin() : attempts_.end() - static_cast<std::ptrdiff_t>(new_count_);
   new_count_ = 0;
   if (scans_all) last_unlogged_sequence_ = 0;
-  bool forwards_again = leader_changed;
+  bool forwards_again = leader_changed || has_new_route;
   const auto answered = std::remove_if(first, attempts_.end(), [&](Attempt& attempt) {
     if (forwards_again) attempt.next_forward_time = kDistantPast;
     const bool was_unclassified = attempt.may_be_predecessor && attempt.matched_index == LogIndex();

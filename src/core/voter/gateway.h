@@ -29,6 +29,8 @@ class Gateway {
     std::int64_t truncation_count = 0;
     /// The sink has the entries up to here.
     LogIndex release_index;
+    /// The direct route to the leader is down, so earlier copies may be lost.
+    bool is_relayed = false;
     bool operator==(const View&) const = default;
   };
 

@@ -87,13 +87,30 @@ void Voter::receive_message(const Origin& origin, const Message& message) {
             raft_.observe_clock_reply(origin, reply);
             command_client_.observe_clock_reply(origin, reply);
           },
+          [&](const RelayedMessage& relayed) { handle_relayed_message(origin, relayed); },
           [&](const auto&) {
-            raft_arrival_time_ = std::max(raft_arrival_time_, origin.arrival);
-            raft_.receive_message(origin, message);
-            drop_stale_sequencer();
+            if (context_.rig.get_role(origin.node) == Role::kVoter)
+              relay_.observe_direct_message(origin.node);
+            handle_raft_message(origin, message);
           },
       },
       message);
+}
+
+void Voter::handle_relayed_message(const Origin& origin, const RelayedMessage& message) {
+  const auto sender = relay_.receive_message(origin, message);
+  if (!sender) return;
+  std::visit(Overloaded{[&](const ForwardedRequests& batch) {
+                          if (sequencer_) sequencer_->submit_requests(batch);
+                        },
+                        [&](const auto& content) { handle_raft_message(*sender, content); }},
+             message.content);
+}
+
+void Voter::handle_raft_message(const Origin& origin, const Message& message) {
+  raft_arrival_time_ = std::max(raft_arrival_time_, origin.arrival);
+  raft_.receive_message(origin, message);
+  drop_stale_sequencer();
 }
 
 void Voter::handle_release_report(const Origin& origin, const ReleaseReport& report) {
@@ -156,6 +173,7 @@ void Voter::adopt_released_entries(NodeId sink, const FeedUpdate& update) {
 }
 
 void Voter::poll() {
+  const auto first_message_index = context_.outbox.size();
   if (raft_.get_leader() && !raft_.is_leader()) clock_.merge_bound(raft_.get_notice().clock_bound);
   clock_.poll();
   store_.get_hard_state().clock_bound = clock_.get_bound();
@@ -186,6 +204,8 @@ void Voter::poll() {
     process_requests();
   }
   raft_.flush({release_, sequencer_ && is_sequencer_accepting(), clock_.get_bound()});
+  if (context_.rig.has_sink_pairs())
+    relay_.send_copies(first_message_index, raft_.get_healthy_voters(), raft_.get_reply_timeout());
   publisher_.publish_entries(raft_.get_healthy_voters(), raft_.get_leader(),
                              raft_.get_commit_index(), release_);
 }
@@ -258,7 +278,8 @@ void Voter::poll_gateway() {
       {store_.get_term(),
        std::min(raft_.get_commit_index(), state_machine_.get_state().last_decision_index),
        get_unavailability(), state_machine_.get_truncation_count(),
-       std::max(release_.index, state_machine_.get_state().release_index)});
+       std::max(release_.index, state_machine_.get_state().release_index),
+       raft_.get_leader() && relay_.is_relayed(*raft_.get_leader())});
   auto answers = gateway_.take_replies();
   for (const auto& answer : answers) panics_.observe_answer(answer);
   if (const auto own = std::ranges::find(answers, LevelCoalescer::kAttempt, &AttemptReply::attempt);

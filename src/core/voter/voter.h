@@ -13,6 +13,7 @@
 #include "voter/level_replicator.h"
 #include "voter/panic_monitor.h"
 #include "voter/sink_monitor.h"
+#include "voter/voter_relay.h"
 #include "voter/voter_snapshot.h"
 
 namespace cuelock {
@@ -82,6 +83,8 @@ class Voter final : public Node {
   [[nodiscard]] bool has_failed() const;
 
  private:
+  void handle_relayed_message(const Origin& origin, const RelayedMessage& message);
+  void handle_raft_message(const Origin& origin, const Message& message);
   void handle_release_report(const Origin& origin, const ReleaseReport& report);
   void handle_media_report(const Origin& origin, const MediaReport& report);
   void handle_sink_status(const Origin& origin, const SinkStatus& status);
@@ -116,6 +119,7 @@ class Voter final : public Node {
   const SinkStatus& sink_status_ = sinks_.get_status();
   SinkMonitor sink_monitor_{context_};
   LeaderPlacement placement_{context_};
+  VoterRelay relay_{context_};
   FeedPublisher publisher_;
   SnapshotBuilder snapshots_;
   FeedServer server_;

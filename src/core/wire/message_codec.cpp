@@ -40,11 +40,12 @@ CUELOCK_SCHEMA(LeaderNotice, release, accepting, clock_bound)
 CUELOCK_SCHEMA(AppendRequest, term, slice, commit_index, readmit_index, readmit_incarnation,
                healthy_voters, notice, sequence, sent_at, reply_timeout, peak_gap)
 CUELOCK_SCHEMA(AppendReply, term, received_index, durable_index, resend_after, recovery_state,
-               sync_duration, has_fast_sink_link, request_sent_at)
-CUELOCK_SCHEMA(Handover, term)
+               sync_duration, has_fast_sink_link, request_sent_at, request_span, is_probe)
+CUELOCK_SCHEMA(Handover, term, is_resignation)
 CUELOCK_SCHEMA(ForwardedRequests, received_frame, level_time, scope, sizes, payloads, last_sequence,
                predecessor_sequence, sender, log_position, is_ambiguous, uncertainty_frames,
                has_later_input)
+CUELOCK_SCHEMA(RelayedMessage, sender, sender_incarnation, receiver, content, is_receiver_unheard)
 CUELOCK_SCHEMA(RetryQuery, sent_at, indexes)
 CUELOCK_SCHEMA(RetryReport, answered_indexes, query_sender, query, answer_ages, start_frame, scope,
                show_index)

@@ -1,7 +1,5 @@
 // The failure of one sink, rack or link leaves no blank tick and delays no cue beyond 90 ms.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/pairs/pair_scenario.h"
 
 namespace cuelock::sim {
@@ -50,14 +48,6 @@ std::vector<FailureCase> list_failure_cases() {
   cases.push_back({kLeader, kLosesLink, kFollower});
   cases.push_back({kLeader, kLosesLink, kPlayer});
   return cases;
-}
-
-/// Above kMaxPairCueLatency only for the cases of journal/bugs/late-cues-without-a-leader-link.md.
-Duration get_latency_limit(const FailureCase& test_case) {
-  if (test_case.part != Part::kLeader) return kMaxPairCueLatency;
-  if (test_case.failure == Failure::kRackFlaps) return 2 * kFailureDuration;
-  if (test_case.failure == Failure::kRackLosesPackets) return 150ms;
-  return kMaxPairCueLatency + (test_case.peer == Part::kFollower ? kFailureDuration : 0ms);
 }
 
 using FailureParameters = std::tuple<FailureCase, PairNetwork>;
@@ -165,31 +155,8 @@ TEST_P(SingleFailureTest, DisplaysAndCuesContinue) {
       exclusion_count, needless_exclusion_count);
   EXPECT_EQ(blank_count, 0);
   EXPECT_EQ(total.unacknowledged_count, 0);
-  EXPECT_LE(total.max_latency, get_latency_limit(test_case));
+  EXPECT_LE(total.max_latency, kMaxPairCueLatency);
   EXPECT_EQ(needless_exclusion_count, 0);
-}
-
-using KnownBugPairTest = SingleFailureTest;
-
-TEST_F(KnownBugPairTest, CueOfAFollowerWithoutALinkToTheLeaderIsOnTime) {
-  start_pair(PairNetwork::kLan);
-  run_load_until_phase(0ms, kFailureLoadDuration);
-  inject_failure(Failure::kLosesLink, {get_leader(), list_followers().front()});
-  const auto latency = finish_load().max_latency;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(latency, kMaxPairCueLatency), "latency");
-}
-
-TEST_F(KnownBugPairTest, CueIsOnTimeWhileTheRackOfTheLeaderFlaps) {
-  start_pair(PairNetwork::kSlow);
-  Duration latency{};
-  for (const auto phase : list_phases()) {
-    const auto nodes = list_rack(get_leader());
-    run_load_until_phase(phase, kFailureLoadDuration, nodes);
-    inject_failure(Failure::kRackFlaps, nodes);
-    latency = std::max(latency, finish_load().max_latency);
-    wait_until_settled();
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(latency, kMaxPairCueLatency), "latency");
 }
 
 INSTANTIATE_TEST_SUITE_P(Pair, SingleFailureTest,
