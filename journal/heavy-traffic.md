@@ -3,7 +3,7 @@
 Five loads hurt cues that had no part in them. Each is a [benchmark](../docs/results/benchmarks.md) now. Unless a row says otherwise, the
 figures are from alternating runs on an otherwise idle virtual machine with 32 cores, at 48 surfaces with one sink.
 
-The window for wide arrays is not built in: [gateway-window.patch](experiments/gateway-window.patch) can run a play after a later panic.
+Wide arrays have [their own section](overload.md#the-window-that-was-adopted).
 
 ## 19,900 cues on one frame
 
@@ -55,9 +55,21 @@ datagram, and four of them tolerate loss without a timeout. With every copy rest
 **Starvation.** A cue takes 1,024 moves, and took the earliest. A desk sweeps in a fixed order, so the same faders could be left out for as long as
 all moved. A cue now takes the faders whose last logged level is oldest.
 
-**Open.** About 10 to 25% of another console's cues are one frame late, before and after, without any `Reschedule`. Even cues from the start of a frame are, which
-only the sink's congestion rule explains: one sink cannot sustain its budget for 128 surfaces. What remains of the thread's time is sending to 64 players (a quarter), and decoding each
-cue four times (a tenth).
+**The late cues.** With one sink, 10 to 25% of another console's cues are one frame late, without any `Reschedule`. The cause is the sink's congestion rule.
+At 128 surfaces it applied from 12.2 µs per packet, and faders release a cue in most ticks, so the leader added a frame. `HeavyTrafficTest` has 100 cues per run:
+
+| Sinks | µs per packet | On time |
+| --- | --- | --- |
+| 1 | 5 and 10 | 100% |
+| 1 | 12, where the measured cost straddles the limit | 86%, without a `Reschedule` |
+| 6 | 20 | 99% in one seed and 100% in three |
+| 8 | 20 | 100% in each of four seeds |
+
+The rule has since been changed to count only the necessary messages, which moves the limit to 17.4 µs: 100% are on time at 12 µs, and 18% at 18 µs. Beyond that, the remedy is
+pairs of at most 48 surfaces. In the run with 99%, a fader cue from the end of a
+frame missed its cutoff: its copies for four followers and six sinks delayed the leader's next messages by 4 ms.
+
+**Open.** What remains of the thread's time is sending to 64 players (a quarter), and decoding each cue four times (a tenth).
 
 With `--sinks 8`, every cue was on time in six runs, but the thread took 43 to 44% with OSC and 48 to 50% with HTTP. Of that, 23 to 25% is its load
 without faders, against 7 to 9% with one sink; that rise was not profiled.

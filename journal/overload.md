@@ -29,7 +29,7 @@ The control thread first had a second mechanism, a window of 2,048 cues per cons
 500 ms before refusing it. It is gone: only the rest of one array waits, in the voter, where the simulator
 covers it.
 
-## A window of actions: not adopted
+## A window of actions: the first attempt
 
 **Problem.** The pool counts requests, so one permitted array of 3,000 cues with 48 actions waits whole at the leader, ahead of other
 consoles and of panics. In [fair-queue.patch](experiments/fair-queue.patch) each voter forwards 2,048 unanswered actions and queues the rest per
@@ -65,3 +65,65 @@ Without the window, an array from the panic's own frame is ahead of the panic in
 - The patch's `GatewayOverloadTest` checks the same totals, but no test checks the size of the window.
 
 One console's array kept its order through an election. The system tests have not run with the patch.
+
+## The window that was adopted
+
+| Obstacle above | Answer |
+| --- | --- |
+| A burst needed five round trips. | The voter sees a whole array in one step. Up to 10,000 unreleased actions per console leave at once, as before; only larger input gets the window. |
+| Queued cues were `overloaded`. | The queue follows the rate limit, and counts there as it would at the leader. |
+| Thousands of names passed the window. | All consoles together have 20,000 actions outside it. |
+| The answer is a tick late in a dense stream. | The window opens at the release. |
+| Plays ran after a panic that came 10 ms later. | [The head of the backlog](#a-panic-and-a-backlog) orders the two. |
+| A panic refused a retry. | A request whose id is in the log gets its answer from there. |
+
+A queued cue is stamped a full lead after the present frame. So, like a cue of that frame, it waits for the previous frame's requests, which it would otherwise defer.
+
+`wide_arrays` with the version that compared clocks, alternating on an idle virtual machine with 32 cores. A third run of the last row is omitted: it had 65 s of host stalls.
+
+| Loopback | Other cues on time | Their worst, frames | The panics' worst, frames | Array cues acknowledged |
+| --- | --- | --- | --- | --- |
+| Before, six runs | 43 to 48% | 17.7 to 22.5 | 11.6 to 20.3 | All |
+| The window, three runs | 98 to 99% | 3.8 to 4.0 | 2.7 | All |
+| And the body is encoded off the control thread, two runs | 100% | 3.0 | 2.6, 2.9 | All |
+
+None of these runs had an election or a defect. The late cues of the second row were all on the array's voter.
+
+**The size.** That table is for a window of 2,048, which on the slow network was too small for the array to finish. The loopback figures were not
+measured again. With probes for 1.5 s and the panic after 0.7 s, three alternating runs on the slow network:
+
+| Window | Acknowledged of 6,000 | Other cues on time | Their worst, frames | Panics on time, of 6 |
+| --- | --- | --- | --- | --- |
+| 2,048 | 4,633 to 4,755 | 92 to 93% | 4.1 | 5 |
+| 3,584, chosen | All | 93 to 95% | 4.0 | 5 |
+
+Without a window, and with the shorter probes, the worst cue there took 42 to 49 frames. The cause of the remaining frame of delay was not examined.
+
+The final version was measured only in the simulator: `HeavyTrafficTest`, 48 surfaces on the slow network, 100 cues/s on all voters beside 3,000 plays of 48 actions.
+
+| | Other cues on time | Their worst, ms | Deferral of a panic after 50 ms, frames | The array's last answer, ms |
+| --- | --- | --- | --- | --- |
+| No window, one seed | 7% | 538 | 30 | 536 |
+| The window, five seeds | 100% in four, 97% in one | 53 | 0 | 701 to 735 |
+
+No run had an election. So the array itself takes a third longer.
+
+## A panic and a backlog
+
+Without a window, an array and a panic are logged in the order in which they reach the leader. A window must give the same picture.
+
+| Rule | Result |
+| --- | --- |
+| The panic logs its arrival time, and the leader compares that of each queued request | With one clock 4 ms ahead, 525 of 600 cues ran after a later panic, or all 300 were cancelled by an earlier one. If the array and the panic went to two voters, the later copy of the array seemed to follow the panic, and 150 cues ran. |
+| Log the ids of the refused backlog | Not built: 24 KB before each such panic, and the panic's voter may not have the backlog. |
+| **The backlog's first request leaves at once, and the rest name it** | The leader cancels their plays if the log has a panic after that head. Every voter names the same head for one array. It needs no clock and no stored field. |
+
+- **A console's own panic follows its backlog,** which then leaves without a window, as before. The order of one console is promised for every kind of request, and two voters may choose
+  different heads for consecutive arrays. That panic is as late as it was, and mutes after 100 ms.
+- A request that joins a backlog shares its head, unless its voter's log has gained a panic since. So it is cancelled if it arrives within the
+  replication delay after a panic on another voter.
+- A head counts for 2 s. Within that time, an array that starts with the retry of a cue from before the panic is cancelled.
+- An array whose head reaches the leader after the panic runs, unless it arrived over a frame earlier. That is the rule without a window too.
+- Separate requests form no backlog: each is its own head.
+
+The simulator's random workload has bursts of at most 200 cues, so its seeds say little about the window. `QueuedPanicTest` and `FairQueueTest` cover it.

@@ -160,6 +160,13 @@ struct ReadmissionReport {
   bool is_admitted = false;
 };
 
+/// The id hash of the first request of a console's backlog, which did not wait.
+struct BacklogHead {
+  std::uint64_t low_word = 0;
+  std::uint64_t high_word = 0;
+  bool operator==(const BacklogHead&) const = default;
+};
+
 /// Requests for the leader to stamp. There is no reply: the sender reads the outcomes in its log.
 struct ForwardedRequests {
   ShowFrame received_frame;
@@ -183,6 +190,8 @@ struct ForwardedRequests {
   std::int64_t uncertainty_frames = 0;
   /// Arrival::has_later_input. Without it, a TCP request has an exact time.
   bool has_later_input = false;
+  /// Set if the requests are part of a backlog. They precede every panic that the log has after it.
+  std::optional<BacklogHead> backlog_head;
 };
 
 /// The second copy of a message between a leader and a follower, through another voter.

@@ -8,6 +8,19 @@ namespace {
 /// A panic that reaches the leader within this time always runs.
 constexpr Duration kMaxPanicDelay = 100ms;
 
+/// Whether the log has a panic after the head of the backlog that `stamped` has waited in.
+bool is_backlog_passed(const StampedRequest& stamped, const ForwardedRequests& source,
+                       const StampInputs& inputs) {
+  if (!source.backlog_head) return false;
+  const auto* head = inputs.state_machine.find_record(
+      {source.backlog_head->low_word, source.backlog_head->high_word}, source.scope);
+  // An older record belongs to a request that the console has retried at the start of a new array.
+  return head != nullptr &&
+         head->log_index < inputs.state_machine.get_state().stamped_panic_index &&
+         stamped.received_frame - head->received_frame <
+             inputs.rig.frame_rate.count_frames(kRequestTimeout);
+}
+
 }  // namespace
 
 bool is_ended_by_panic(const Request& request) {
@@ -41,9 +54,10 @@ RefusalReason check_panic_order(const StampedRequest& stamped, const ForwardedRe
   // One voter's order stands, because a stalled panic gets a later frame than the GO behind it.
   const bool follows_on_same_voter =
       forward_id - source.sender.value <= static_cast<std::uint64_t>(source.last_sequence);
-  return latest_frame < panic_frame && !follows_on_same_voter && is_ended_by_panic(stamped.request)
-             ? RefusalReason::kCancelledByPanic
-             : RefusalReason::kNone;
+  const bool precedes_panic = (latest_frame < panic_frame && !follows_on_same_voter) ||
+                              is_backlog_passed(stamped, source, inputs);
+  return precedes_panic && is_ended_by_panic(stamped.request) ? RefusalReason::kCancelledByPanic
+                                                              : RefusalReason::kNone;
 }
 
 }  // namespace cuelock

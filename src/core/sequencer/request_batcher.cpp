@@ -72,7 +72,9 @@ bool RequestBatcher::is_batch_due(LogIndex release_index, const ClockEstimator& 
                               : std::min(context_.round_trip, frame_rate.get_period() / 6);
   const bool is_forwarded = context_.check_deadline(frame_start + (2 * round_trip));
   const auto is_earlier = [&](const ForwardedRequests& requests) {
-    return requests.received_frame < frame;
+    // A queued request that has missed its lead is stamped like one of the present frame.
+    return requests.received_frame < frame &&
+           !(requests.backlog_head && requests.received_frame + context_.rig.lead_frames < frame);
   };
   const bool has_earlier = std::ranges::any_of(queued_requests_, is_earlier);
   if (!has_earlier && !is_forwarded) return false;

@@ -213,6 +213,7 @@ void VoterStateMachine::apply_operation(StampedRequest& stamped) {
   }
   if (has_verb(request, is_panic) && stamped.received_frame >= state_.stamped_panic.first)
     state_.stamped_panic = {stamped.received_frame, stamped.forward_id};
+  if (has_verb(request, is_panic)) state_.stamped_panic_index = position_.index;
   record.set_reply(stamped, ReplyStatus::kUnconfirmed);
   if (stamped.request_scope == kPermanentScope)
     state_.last_performance_command_index = position_.index;

@@ -89,6 +89,8 @@ struct VoterState {
   std::optional<ShowFrame> last_panic_frame;
   /// The received frame and the forward_id of the latest panic that was stamped, decided or not.
   std::pair<ShowFrame, std::uint64_t> stamped_panic;
+  /// The last stamped panic in log order.
+  LogIndex stamped_panic_index;
   LoggedAssignments hosts;
   /// With sink pairs: the last round that is known to be released, and those after it.
   std::deque<SinkRound> sink_rounds{SinkRound()};

@@ -27,26 +27,24 @@ Reply make_refusal(RefusalReason reason) {
 void Gateway::submit_request(AttemptId attempt, EncodedRequest request, LocalTime arrival,
                              std::optional<ShowFrame> received_frame, Arrival interval,
                              bool is_superseded) {
-  // A panic must not wait, and the requests that it passes must not run after it.
-  while (request.is_panic && !waiting_.empty())
-    answer_attempt(take_waiting_attempt(), make_refusal(RefusalReason::kSuperseded));
   Attempt added{attempt, std::move(request), received_frame, arrival, arrival + kRequestTimeout};
   added.latest_arrival = std::max(arrival, interval.latest);
   added.uncertainty = interval.uncertainty;
   added.has_later_input = interval.has_later_input && interval.uncertainty > Duration();
   added.is_superseded = is_superseded;
   added.previous_go_index = state_machine_.get_state().last_go_index;
+  added.known_panic_index = state_machine_.get_state().stamped_panic_index;
   const auto console = added.request.console_hash;
   const auto backlog = backlogs_.find(console);
   const bool has_backlog = backlog != backlogs_.end();
-  if (!added.request.is_panic && (attempts_.size() + waiting_.size() >= kMaxAttemptCount ||
-                                  (has_backlog && backlog->second.arrival != arrival))) {
-    answer_attempt(added, make_refusal(RefusalReason::kOverloaded));
-    return;
-  }
-  if (added.request.is_panic ||
-      (!has_backlog && admission_.admit_request(console, unlogged_count_))) {
+  if (added.request.is_panic) {
+    clear_queues_for_panic(console);
     add_attempt(std::move(added));
+  } else if (attempts_.size() + queue_.size() + waiting_.size() >= kMaxAttemptCount ||
+             (has_backlog && backlog->second.arrival != arrival)) {
+    answer_attempt(added, make_refusal(RefusalReason::kOverloaded));
+  } else if (!has_backlog && admission_.admit_request(console, count_unlogged_attempts())) {
+    queue_.push_attempt(std::move(added));
   } else {
     ++backlogs_.try_emplace(console, Backlog{arrival}).first->second.count;
     waiting_.push_back(std::move(added));
@@ -68,10 +66,30 @@ void Gateway::add_attempt(Attempt attempt) {
 
 void Gateway::admit_waiting_attempts() {
   // An attempt that is admitted after its deadline is answered without being forwarded.
-  while (!waiting_.empty() &&
-         (admission_.has_capacity(unlogged_count_) || waiting_.front().deadline <= context_.now))
-    add_attempt(take_waiting_attempt());
+  while (!waiting_.empty() && (admission_.has_capacity(count_unlogged_attempts()) ||
+                               waiting_.front().deadline <= context_.now))
+    queue_.push_attempt(take_waiting_attempt());
+  const auto activate = std::bind_front(&Gateway::add_attempt, this);
+  queue_.pop_arrivals(activate);
+  queue_.pop_backlogs(context_.now, activate);
   if (!waiting_.empty()) context_.wake_at(context_.now + kAdmissionInterval);
+}
+
+void Gateway::clear_queues_for_panic(std::uint64_t console) {
+  const auto refuse = [this](Attempt attempt) {
+    // A retry gets its answer from the log.
+    attempt.is_superseded = true;
+    if (state_machine_.find_record(attempt.request.id_hash,
+                                   state_machine_.get_state().get_request_scope()) != nullptr)
+      return add_attempt(std::move(attempt));
+    answer_attempt(attempt, make_refusal(RefusalReason::kSuperseded));
+  };
+  const auto activate = std::bind_front(&Gateway::add_attempt, this);
+  queue_.pop_arrivals(activate);
+  // The console may have sent both to a second voter, which would not learn of a refusal here.
+  queue_.flush_backlog(console, activate);
+  queue_.clear_backlogs(refuse);
+  while (!waiting_.empty()) refuse(take_waiting_attempt());
 }
 
 Gateway::Attempt Gateway::take_waiting_attempt() {
@@ -110,10 +128,13 @@ std::vector<ForwardedRequests> Gateway::poll(const View& view) {
     auto reply = advance_attempt(attempt);
     // The leader holds the attempts that name this one as predecessor, and never gets a retry.
     if (was_unclassified && attempt.matched_index != LogIndex()) forwards_again = true;
-    if (reply) answer_attempt(attempt, std::move(*reply));
-    return reply.has_value();
+    if (!reply) return false;
+    queue_.deactivate_attempt(attempt);
+    answer_attempt(attempt, std::move(*reply));
+    return true;
   });
   attempts_.erase(answered, attempts_.end());
+  if (queue_.can_pop()) context_.wake_at(context_.now);
   go_failure_.follow_state_machine(view.decision_index);
   retries_.send_messages(state_machine_.get_state().get_request_scope());
 
@@ -162,6 +183,7 @@ std::optional<Reply> Gateway::advance_attempt(Attempt& attempt) {
   const auto previous_scope = attempt.scope;
   const auto [record, is_certain] = match_record(attempt);
   if (is_certain) {
+    if (record->log_index <= view_.release_index) queue_.deactivate_attempt(attempt);
     if (auto reply = give_final_reply(attempt, *record)) return reply;
   }
   if (record == nullptr && attempt.is_superseded) return make_refusal(RefusalReason::kSuperseded);
@@ -310,6 +332,7 @@ void Gateway::forward_request(const Attempt& attempt, ShowFrame received_frame,
       (request.sets_levels && forwarded_.back().level_time != request.level_time) ||
       forwarded_.back().uncertainty_frames != uncertainty_frames ||
       forwarded_.back().has_later_input != attempt.has_later_input ||
+      forwarded_.back().backlog_head != attempt.backlog_head ||
       forwarded_.back().scope != attempt.scope ||
       forwarded_.back().is_ambiguous != attempt.is_ambiguous) {
     forwarded_
@@ -321,7 +344,8 @@ void Gateway::forward_request(const Attempt& attempt, ShowFrame received_frame,
                                         .log_position = state_machine_.get_position(),
                                         .is_ambiguous = attempt.is_ambiguous,
                                         .uncertainty_frames = uncertainty_frames,
-                                        .has_later_input = attempt.has_later_input})
+                                        .has_later_input = attempt.has_later_input,
+                                        .backlog_head = attempt.backlog_head})
         .payloads.reserve(kDatagramPayloadBudget);
   }
   forwarded_.back().last_sequence = attempt.sequence;

@@ -4,6 +4,7 @@
 
 #include "consensus/retransmission_timer.h"
 #include "voter/admission_control.h"
+#include "voter/fair_queue.h"
 #include "voter/go_failure_tracker.h"
 #include "voter/retry_classifier.h"
 #include "voter/show_reporter.h"
@@ -94,6 +95,11 @@ class Gateway {
     bool may_be_predecessor = false;
     bool is_ambiguous = false;
     bool is_superseded = false;
+    /// The last panic that the log had at its arrival.
+    LogIndex known_panic_index;
+    /// FairQueue owns these two. See ForwardedRequests::backlog_head.
+    std::optional<BacklogHead> backlog_head;
+    bool is_active = false;
     /// Until then, it waits for every voter to tell whether it has answered an earlier request.
     LocalTime report_deadline = kDistantFuture;
     LocalTime next_query_time = kDistantPast;
@@ -111,6 +117,11 @@ class Gateway {
 
   void add_attempt(Attempt attempt);
   void admit_waiting_attempts();
+  /// Nothing that has arrived before a panic of `console` may run after it.
+  void clear_queues_for_panic(std::uint64_t console);
+  [[nodiscard]] std::size_t count_unlogged_attempts() const {
+    return unlogged_count_ + queue_.size();
+  }
   Attempt take_waiting_attempt();
   /// Returns the reply if there is one, and otherwise forwards the request if that is due.
   std::optional<Reply> advance_attempt(Attempt& attempt);
@@ -139,6 +150,8 @@ class Gateway {
     std::size_t count = 0;
   };
   std::map<std::uint64_t, Backlog> backlogs_;
+  /// Attempts within the permitted rate, before they get a sequence number.
+  FairQueue<Attempt> queue_;
   std::vector<Attempt> attempts_;
   /// How many of the last attempts no poll has seen, and how many of all were not in the log.
   std::size_t new_count_ = 0;

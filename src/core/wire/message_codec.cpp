@@ -42,9 +42,10 @@ CUELOCK_SCHEMA(AppendRequest, term, slice, commit_index, readmit_index, readmit_
 CUELOCK_SCHEMA(AppendReply, term, received_index, durable_index, resend_after, recovery_state,
                sync_duration, has_fast_sink_link, request_sent_at, request_span, is_probe)
 CUELOCK_SCHEMA(Handover, term, is_resignation)
+CUELOCK_SCHEMA(BacklogHead, low_word, high_word)
 CUELOCK_SCHEMA(ForwardedRequests, received_frame, level_time, scope, sizes, payloads, last_sequence,
                predecessor_sequence, sender, log_position, is_ambiguous, uncertainty_frames,
-               has_later_input)
+               has_later_input, backlog_head)
 CUELOCK_SCHEMA(RelayedMessage, sender, sender_incarnation, receiver, content, is_receiver_unheard)
 CUELOCK_SCHEMA(RetryQuery, sent_at, indexes)
 CUELOCK_SCHEMA(RetryReport, answered_indexes, query_sender, query, answer_ages, start_frame, scope,

@@ -14,6 +14,14 @@ CUELOCK_SCHEMA(Reply, status, reason, log_index, received_frame, requested_frame
 
 namespace {
 
+constexpr std::size_t kBytesPerCostUnit = 128;
+
+std::size_t compute_request_cost(const Request& request, std::size_t byte_count) {
+  const auto* cue = std::get_if<Cue>(&request.command);
+  return std::max(
+      {std::size_t{1}, cue != nullptr ? cue->actions.size() : 0, byte_count / kBytesPerCostUnit});
+}
+
 bool has_level_action(const std::vector<Action>& actions) {
   return std::ranges::count(actions, ActionType::kLevel, &Action::type) > 0;
 }
@@ -39,7 +47,8 @@ EncodedRequest::EncodedRequest(const Request& request)
       fires_cue(has_verb(request, cuelock::fires_cue)),
       is_panic(has_verb(request, cuelock::is_panic)),
       changes_performance(has_verb(request, cuelock::changes_performance)),
-      sets_levels(has_level_change(request)) {}
+      sets_levels(has_level_change(request)),
+      cost(compute_request_cost(request, bytes.size())) {}
 
 Request EncodedRequest::to_request() const {
   return decode_request_bytes(bytes);

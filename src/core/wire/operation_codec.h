@@ -24,6 +24,9 @@ struct EncodedRequest {
   bool sets_levels;
   /// With `sets_levels`, the voter assigns the StampedRequest::level_time.
   ShowTime level_time;
+  /// The work of logging the request: its actions or its size in units of 128 bytes, and at
+  /// least 1.
+  std::size_t cost;
 
   [[nodiscard]] bool has_fingerprint(std::uint64_t logged) const {
     return logged == fingerprint || logged == expanded_fingerprint;

@@ -1,5 +1,6 @@
 """Checks of the refusals that keep the order of a panic and of playback."""
 
+import json
 import math
 from typing import NamedTuple
 
@@ -7,6 +8,9 @@ from .cue_lists import FIRING_VERBS
 from .record import Violation
 
 MAX_PANIC_DELAY_NS = 100_000_000
+# A voter forms a backlog only past this many unreleased actions, or units of 128 bytes.
+MAX_BURST_COST = 10_000
+COST_UNIT_BYTES = 128
 PLAYBACK_VERBS = ("go", "start", "goto", "back", "arm_chase", "start_performance")
 
 
@@ -88,9 +92,43 @@ def precedes_on_one_voter(first_attempts, second_attempts):
     )
 
 
+def estimate_cost(request):
+    """An upper bound, because JSON is longer than the stored encoding."""
+    return max(1, len(request.get("actions", [])), len(json.dumps(request)) // COST_UNIT_BYTES)
+
+
+def find_backlog_start(record, attempt):
+    """The lowest log index of the backlog in which `attempt` may have waited, or infinity."""
+    overlapping = [
+        other
+        for other in record.attempts
+        if other.voter == attempt.voter
+        and other.sent_at_ns <= attempt.replied_at_ns
+        and other.replied_at_ns >= attempt.sent_at_ns
+    ]
+    if sum(estimate_cost(other.request) for other in overlapping) <= MAX_BURST_COST:
+        return math.inf
+    own = [
+        other
+        for other in overlapping
+        if other.request.get("console") == attempt.request.get("console")
+    ]
+    # The head of a backlog may be answered before a later request joins it.
+    start_ns = min(other.sent_at_ns for other in own)
+    return min(
+        other.reply.get("log_index", math.inf)
+        for other in record.attempts
+        if (other.voter, other.request.get("console"))
+        == (attempt.voter, attempt.request.get("console"))
+        and start_ns <= other.sent_at_ns <= attempt.sent_at_ns
+    )
+
+
 def check_panic_refusals(record, _ticks):
-    """Each needs a request that arrived over a frame later, but is earlier in the log."""
+    """Each needs a request that is earlier in the log, and arrived over a frame later or is a panic
+    after the head of the refused request's backlog."""
     logged, groups = list_logged_requests(record), record.group_attempts()
+    backlog_starts = {}
     for attempt in record.attempts:
         reason = attempt.reply["reason"] if attempt.status == "refused" else None
         if reason not in ("cancelled_by_panic", "panic_superseded"):
@@ -108,6 +146,16 @@ def check_panic_refusals(record, _ticks):
                 and not precedes_on_one_voter(other.attempts, attempts)
                 for other in later_requests
             )
+            if not is_justified and is_ended_by_panic(attempt.request):
+                array = (attempt.voter, attempt.request.get("console"), attempt.sent_at_ns)
+                if array not in backlog_starts:
+                    backlog_starts[array] = find_backlog_start(record, attempt)
+                is_justified = any(
+                    has_verb(other.request, ["panic"])
+                    and backlog_starts[array] < other.log_index < attempt.reply["log_index"]
+                    and not precedes_on_one_voter(other.attempts, attempts)
+                    for other in logged
+                )
         else:
             delay_ns = attempt.replied_at_ns - attempts[0].sent_at_ns
             reply_frame = attempt.reply["received_frame"] + 1 + delay_ns // record.frame_ns

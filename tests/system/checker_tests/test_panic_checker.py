@@ -87,3 +87,25 @@ def test_accepts_a_scheduled_go_only_if_it_has_played(assigned_frame, has_played
     record.attempts[1].request["at_frame"] = assigned_frame
     record.attempts[1].reply["assigned_frame"] = assigned_frame
     assert is_accepted(record) == has_played
+
+
+@pytest.mark.parametrize(
+    "action_count, head_index, console, is_backlog",
+    [
+        (10_000, 4, "a", True),
+        (100, 4, "a", False),
+        (10_000, 7, "a", False),
+        (10_000, 4, "b", False),
+    ],
+)
+def test_accepts_a_cancellation_within_a_frame_only_behind_the_head_of_a_backlog(
+    action_count, head_index, console, is_backlog
+):
+    record = make_record("cancelled_by_panic")
+    go, panic = record.attempts
+    go.request["console"] = "a"
+    panic.reply["received_frame"] = 10
+    head = {"request_id": "head", "console": console, "actions": [{"type": "stop"}] * action_count}
+    reply = dict(status="acknowledged", log_index=head_index, received_frame=10)
+    record.attempts.append(Attempt(go.voter, head, go.sent_at_ns, go.replied_at_ns, reply))
+    assert is_accepted(record) == is_backlog
