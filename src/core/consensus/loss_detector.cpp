@@ -5,9 +5,12 @@
 namespace cuelock {
 namespace {
 
-/// A network that loses 0.1% of its packets rarely has this many losses within the window.
 constexpr std::size_t kMinLossCount = 3;
 constexpr Duration kLossWindow = 30ms;
+/// The losses of this time before the window raise the threshold, so that steady loss stays below.
+constexpr Duration kLossHistory = 2s;
+constexpr std::size_t kEarlierLossesPerIncrement = 8;
+constexpr Duration kReorderTolerance = 2ms;
 constexpr Duration kLossyLinkDuration = 500ms;
 
 }  // namespace
@@ -20,13 +23,15 @@ void LossDetector::observe_request(NodeId voter) {
 
 void LossDetector::observe_reply(const Origin& origin, const AppendReply& reply) {
   auto& link = links_.at(origin.node.value);
-  if (reply.is_probe) link.probe_arrival = origin.arrival;
   if (!reply.request_sent_at) return;
-  link.answered_sent_at = std::max(link.answered_sent_at, *reply.request_sent_at);
   std::erase_if(link.requests, [&](const PendingRequest& request) {
     return request.sent_at <= *reply.request_sent_at &&
            request.sent_at >= *reply.request_sent_at - reply.request_span;
   });
+  for (auto& request : link.requests) {
+    if (request.sent_at > *reply.request_sent_at) break;
+    request.overtaken_at = std::min(request.overtaken_at, origin.arrival);
+  }
 }
 
 void LossDetector::poll(LocalTime min_departure, Duration timeout) {
@@ -39,19 +44,26 @@ void LossDetector::poll(LocalTime min_departure, Duration timeout) {
       requests.back().departure = std::max(requests.back().sent_at, min_departure);
     for (; !requests.empty() && requests.front().departure + timeout < context_.now;
          requests.pop_front()) {
-      const auto [sent_at, departure] = requests.front();
+      const auto [sent_at, departure, overtaken_at] = requests.front();
       if (departure < window_start) continue;
-      if (sent_at > link.answered_sent_at && departure + timeout > link.probe_arrival) break;
+      if (overtaken_at > context_.now - kReorderTolerance) break;
       link.loss_time = context_.now;
       if (rig.get_rack(voter) != rig.get_rack(context_.id))
         losses_.push_back({departure, rig.get_rack(voter)});
     }
   }
-  std::erase_if(losses_, [&](const Loss& loss) { return loss.departure < window_start; });
+  const auto expired_count =
+      std::erase_if(losses_, [&](const Loss& loss) { return loss.departure < window_start; });
+  earlier_loss_times_.insert(earlier_loss_times_.end(), expired_count, context_.now);
+  while (!earlier_loss_times_.empty() && earlier_loss_times_.front() < context_.now - kLossHistory)
+    earlier_loss_times_.pop_front();
 }
 
 bool LossDetector::is_own_rack_lossy() const {
-  return losses_.size() >= kMinLossCount && std::ranges::any_of(losses_, [&](const Loss& loss) {
+  const auto threshold =
+      kMinLossCount +
+      ((earlier_loss_times_.size() + kEarlierLossesPerIncrement - 1) / kEarlierLossesPerIncrement);
+  return losses_.size() >= threshold && std::ranges::any_of(losses_, [&](const Loss& loss) {
            return loss.rack != losses_.front().rack;
          });
 }

@@ -10,7 +10,7 @@ namespace cuelock {
 /// Finds the round trips that are lost on a leader's links to its followers.
 ///
 /// A busy follower answers late, but answers everything. So a request counts as lost only once
-/// that follower has answered a later one, or has probed the leader.
+/// that follower has answered a later one.
 class LossDetector {
  public:
   explicit LossDetector(const NodeContext& context)
@@ -31,12 +31,12 @@ class LossDetector {
     LocalTime sent_at;
     /// A request leaves at the end of its step. Unset until the next poll.
     LocalTime departure = kDistantFuture;
+    /// The arrival of the first reply to a later request.
+    LocalTime overtaken_at = kDistantFuture;
   };
 
   struct Link {
     std::deque<PendingRequest> requests;
-    LocalTime answered_sent_at = kDistantPast;
-    LocalTime probe_arrival = kDistantPast;
     LocalTime loss_time = kDistantPast;
   };
 
@@ -49,6 +49,8 @@ class LossDetector {
   std::vector<Link> links_;
   /// The recent ones on links that leave this rack.
   std::vector<Loss> losses_;
+  /// When each earlier one left `losses_`.
+  std::deque<LocalTime> earlier_loss_times_;
 };
 
 }  // namespace cuelock

@@ -319,8 +319,7 @@ void Raft::send_replies(Follower& follower) {
                     sink_round_trips_.is_fast(context_.now), follower.request_sent_at,
                     follower.request_sent_at
                         ? *follower.request_sent_at - follower.first_request_sent_at
-                        : Duration(),
-                    probe_due},
+                        : Duration()},
         probe_due ? Delivery::kProbe : Delivery::kUrgent);
     follower.request_sent_at.reset();
     follower.first_request_sent_at = kDistantFuture;

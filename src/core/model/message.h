@@ -135,8 +135,6 @@ struct AppendReply {
   std::optional<LocalTime> request_sent_at;
   /// It also answers the requests that were sent up to this much earlier.
   Duration request_span{};
-  /// The leader's heartbeat is overdue.
-  bool is_probe = false;
 };
 
 /// Asks the receiver to start an election at once.

@@ -9,6 +9,8 @@ namespace {
 /// Less than kHeartbeatInterval, so that the heartbeat after a lost one is relayed.
 constexpr Duration kMinDirectTimeout = 3ms;
 constexpr Duration kRelayLifetime = 3 * kHeartbeatInterval;
+/// A lost datagram or a stall also starts the relay, but is not worth a line in the log.
+constexpr Duration kMinReportedOutage = 100ms;
 
 }  // namespace
 
@@ -16,6 +18,7 @@ void VoterRelay::observe_direct_message(NodeId voter) {
   auto& link = links_.at(voter.value);
   link.unanswered_since = kDistantFuture;
   link.direct_time = context_.now;
+  link.is_reported = false;
 }
 
 std::optional<Origin> VoterRelay::receive_message(const Origin& origin,
@@ -27,7 +30,8 @@ std::optional<Origin> VoterRelay::receive_message(const Origin& origin,
   // The relay may not know yet that the sender's host has been replaced.
   if (context_.hosts.is_replaced(message.sender, message.sender_incarnation)) return std::nullopt;
   auto& link = links_.at(message.sender.value);
-  if (link.unanswered_since != kDistantFuture && !is_relayed(message.sender))
+  if (link.unanswered_since < context_.now - kMinReportedOutage &&
+      !std::exchange(link.is_reported, true))
     context_.record_event("follower_relayed");
   link.is_unheard = message.is_receiver_unheard;
   link.relay = origin.node;
@@ -68,6 +72,9 @@ void VoterRelay::relay_request(NodeId follower, const AppendRequest& request, Vo
   auto& link = links_[follower.value];
   if (is_relayed(follower) && relays[link.relay.value])
     return send_copy(link.relay, follower, request);
+  // A dead or stalled follower must not double the leader's datagrams.
+  if (context_.now < link.next_heartbeat_time) return;
+  link.next_heartbeat_time = context_.now + kMinDirectTimeout;
   const auto relay =
       choose_relay(context_.rig, relays, context_.id, follower, link.heartbeat_count++);
   if (!relay) return;

@@ -35,10 +35,12 @@ class VoterRelay {
     LocalTime direct_time = kDistantPast;
     /// The peer has said that it does not hear this voter directly.
     bool is_unheard = false;
+    bool is_reported = false;
     /// The last voter that relayed a message from the peer, and when.
     NodeId relay;
     LocalTime relay_time = kDistantPast;
     std::size_t heartbeat_count = 0;
+    LocalTime next_heartbeat_time = kDistantPast;
   };
 
   void relay_request(NodeId follower, const AppendRequest& request, VoterSet relays);

@@ -40,7 +40,7 @@ CUELOCK_SCHEMA(LeaderNotice, release, accepting, clock_bound)
 CUELOCK_SCHEMA(AppendRequest, term, slice, commit_index, readmit_index, readmit_incarnation,
                healthy_voters, notice, sequence, sent_at, reply_timeout, peak_gap)
 CUELOCK_SCHEMA(AppendReply, term, received_index, durable_index, resend_after, recovery_state,
-               sync_duration, has_fast_sink_link, request_sent_at, request_span, is_probe)
+               sync_duration, has_fast_sink_link, request_sent_at, request_span)
 CUELOCK_SCHEMA(Handover, term, is_resignation)
 CUELOCK_SCHEMA(BacklogHead, low_word, high_word)
 CUELOCK_SCHEMA(ForwardedRequests, received_frame, level_time, scope, sizes, payloads, last_sequence,

@@ -53,6 +53,24 @@ TEST_F(PairLeaderLinkTest, RestartedFollowerIsReadmittedThroughTheRelay) {
   EXPECT_THAT(send_request(make_cue(), follower), is_on_time());
 }
 
+TEST_F(PairLeaderLinkTest, OldRelayedMessagesReachRestartedVoters) {
+  const auto follower = list_followers().front();
+  cut_links({leader_}, {follower}, 300ms);
+  const auto is_relayed = [](const Message& message) {
+    return std::holds_alternative<RelayedMessage>(message);
+  };
+  cluster_->get_network().add_fault(
+      exclude_nodes(voters_, {leader_, follower}), voters_,
+      {.duplicate_percent = 100, .max_delay = 2s, .filter = is_relayed}, 300ms);
+  start_load(300ms);
+  advance_time(300ms);
+  discard_load();
+  cut_power({leader_, follower});
+  start_nodes({leader_, follower});
+  advance_time(2s);
+  EXPECT_THAT(send_request(make_cue(), follower), is_acknowledged());
+}
+
 TEST_F(PairLeaderLinkTest, LeadershipDoesNotReturnToARackThatKeepsLosingPackets) {
   const auto rack = list_rack(leader_);
   cluster_->get_network().add_two_way_fault(rack, exclude_nodes(nodes_, rack),
@@ -66,6 +84,35 @@ TEST_F(PairLeaderLinkTest, LossBetweenAllVotersCausesOneElection) {
   cluster_->get_network().add_fault(voters_, voters_, {.loss_percent = 2});
   expect_cues_within_limit(8s);
   EXPECT_LE(count_elections(), 1);
+}
+
+TEST_F(PairLeaderLinkTest, SteadyLossCausesNoSeriesOfElections) {
+  cluster_->get_network().add_fault(voters_, voters_, {.loss_percent = 1});
+  advance_time(20s);
+  EXPECT_LE(count_elections(), 1);
+}
+
+TEST_F(PairLeaderLinkTest, StallsOfTheLeadersUplinkAreNoLoss) {
+  for (Duration delay{}; delay < 1s; delay += 47ms) {
+    cluster_->get_scheduler().schedule_task(delay, [this] {
+      cluster_->get_network().add_fault({leader_}, voters_, {.clogged = true}, 8ms);
+    });
+  }
+  expect_cues_within_limit(1s);
+  EXPECT_EQ(count_elections(), 0);
+}
+
+TEST_F(PairLeaderLinkTest, DeadFollowerCostsFewRelayedHeartbeats) {
+  kill_silently({list_followers().front()}, 2s);
+  const auto relayed_count = std::make_shared<std::int64_t>();
+  drop_messages({leader_}, voters_, [=](const Message& message) {
+    if (std::holds_alternative<RelayedMessage>(message)) ++*relayed_count;
+    return false;
+  });
+  start_load(1s, exclude_nodes(voters_, {leader_}));
+  advance_time(1s);
+  EXPECT_LE(*relayed_count, 1s / 3ms);
+  EXPECT_EQ(finish_load().unacknowledged_count, 0);
 }
 
 TEST_F(PairLeaderLinkTest, StallsOfTheVotersAreNoLoss) {
