@@ -120,10 +120,20 @@ Without a window, an array and a panic are logged in the order in which they rea
 
 - **A console's own panic follows its backlog,** which then leaves without a window, as before. The order of one console is promised for every kind of request, and two voters may choose
   different heads for consecutive arrays. That panic is as late as it was, and mutes after 100 ms.
-- A request that joins a backlog shares its head, unless its voter's log has gained a panic since. So it is cancelled if it arrives within the
+- A request that joins a backlog shares its head, unless its voter has received or logged a panic since. So it is cancelled if it arrives within the
   replication delay after a panic on another voter.
-- A head counts for 2 s. Within that time, an array that starts with the retry of a cue from before the panic is cancelled.
+- The record of a head counts if it is at most 2 s older than the head. Within that time, an array that starts with the retry of a cue from before the panic is cancelled.
 - An array whose head reaches the leader after the panic runs, unless it arrived over a frame earlier. That is the rule without a window too.
 - Separate requests form no backlog: each is its own head.
+
+**Review.** 240 random mixes of arrays, panics, second copies and leader faults, and reading, found three faults. Each has a `QueuedPanicTest`.
+
+| Fault | Fix |
+| --- | --- |
+| A panic refused the other consoles' backlogs on its voter. Their copies on a second voter went on, and the console's next cue passed them. A retry of an old panic did the same. | The backlog stays. It names the last panic in the voter's log, and the leader cancels its plays after any newer one. Its stops and levels run, as with a panic on another voter. |
+| A request that joined after a panic became a head that waited itself. All 300 plays of its array ran after a second panic that came 4 ms later. | Such a head names the last panic too. |
+| A backlog that a console kept filled for 2 s lost its head, and 600 plays ran after a panic. | The 2 s count back from the head's arrival. |
+
+A request that joins between a panic's arrival at its voter and that panic's log entry names no panic. A second panic on another voter cancels it only if that came over a frame later.
 
 The simulator's random workload has bursts of at most 200 cues, so its seeds say little about the window. `QueuedPanicTest` and `FairQueueTest` cover it.

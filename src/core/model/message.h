@@ -158,10 +158,15 @@ struct ReadmissionReport {
   bool is_admitted = false;
 };
 
-/// The id hash of the first request of a console's backlog, which did not wait.
+/// The first request of a console's backlog, or the first to join it after a panic.
 struct BacklogHead {
+  /// Its id hash.
   std::uint64_t low_word = 0;
   std::uint64_t high_word = 0;
+  ShowFrame received_frame;
+  /// If set, the backlog also precedes every panic after this index: its head has waited too, or a
+  /// panic has passed it at its own voter.
+  std::optional<LogIndex> known_panic_index;
   bool operator==(const BacklogHead&) const = default;
 };
 

@@ -8,16 +8,17 @@ namespace {
 /// A panic that reaches the leader within this time always runs.
 constexpr Duration kMaxPanicDelay = 100ms;
 
-/// Whether the log has a panic after the head of the backlog that `stamped` has waited in.
-bool is_backlog_passed(const StampedRequest& stamped, const ForwardedRequests& source,
-                       const StampInputs& inputs) {
+/// Whether the log has a panic after the head of the backlog that `source` has waited in.
+bool is_backlog_passed(const ForwardedRequests& source, const StampInputs& inputs) {
   if (!source.backlog_head) return false;
-  const auto* head = inputs.state_machine.find_record(
-      {source.backlog_head->low_word, source.backlog_head->high_word}, source.scope);
+  const auto& head = *source.backlog_head;
+  const auto panic_index = inputs.state_machine.get_state().stamped_panic_index;
+  if (head.known_panic_index && *head.known_panic_index < panic_index) return true;
+  const auto* record =
+      inputs.state_machine.find_record({head.low_word, head.high_word}, source.scope);
   // An older record belongs to a request that the console has retried at the start of a new array.
-  return head != nullptr &&
-         head->log_index < inputs.state_machine.get_state().stamped_panic_index &&
-         stamped.received_frame - head->received_frame <
+  return record != nullptr && record->log_index < panic_index &&
+         head.received_frame - record->received_frame <
              inputs.rig.frame_rate.count_frames(kRequestTimeout);
 }
 
@@ -54,8 +55,8 @@ RefusalReason check_panic_order(const StampedRequest& stamped, const ForwardedRe
   // One voter's order stands, because a stalled panic gets a later frame than the GO behind it.
   const bool follows_on_same_voter =
       forward_id - source.sender.value <= static_cast<std::uint64_t>(source.last_sequence);
-  const bool precedes_panic = (latest_frame < panic_frame && !follows_on_same_voter) ||
-                              is_backlog_passed(stamped, source, inputs);
+  const bool precedes_panic =
+      (latest_frame < panic_frame && !follows_on_same_voter) || is_backlog_passed(source, inputs);
   return precedes_panic && is_ended_by_panic(stamped.request) ? RefusalReason::kCancelledByPanic
                                                               : RefusalReason::kNone;
 }

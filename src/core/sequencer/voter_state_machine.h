@@ -112,7 +112,7 @@ struct VoterState {
                        broadcast_filter, refused_gos, last_go, last_go_index, ambiguous_gos,
                        scope_end_frames, performance_scope, last_performance_command_index,
                        last_chase_input_index, last_playback_frame, last_panic_frame, stamped_panic,
-                       hosts, sink_rounds)
+                       stamped_panic_index, hosts, sink_rounds)
 };
 
 /// Keeps a VoterState and a RequestTable equal to a function of the log. Every voter has one,

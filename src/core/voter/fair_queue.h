@@ -44,9 +44,14 @@ class FairQueue {
       console.arriving_cost -= attempt.request.cost;
       const bool is_head = is_first && !is_burst;
       if (!is_burst) {
-        // An attempt that follows a logged panic must not share the fate of the backlog before it.
-        if (is_head || attempt.known_panic_index != console.head_panic_index) {
-          console.head = {attempt.request.id_hash[0], attempt.request.id_hash[1]};
+        // An attempt that follows a panic must not be cancelled with the backlog before it.
+        const bool follows_local_panic = std::exchange(console.is_passed_by_panic, false);
+        if (is_head || follows_local_panic ||
+            attempt.known_panic_index != console.head_panic_index) {
+          console.head = {attempt.request.id_hash[0], attempt.request.id_hash[1],
+                          attempt.received_frame.value_or(ShowFrame())};
+          if (!is_head && !follows_local_panic)
+            console.head.known_panic_index = attempt.known_panic_index;
           console.head_panic_index = attempt.known_panic_index;
         }
         attempt.backlog_head = console.head;
@@ -91,12 +96,17 @@ class FairQueue {
     }
   }
 
-  /// Passes every attempt of a backlog to `refuse`, as an inactive one.
-  void clear_backlogs(const auto& refuse) {
-    while (!turns_.empty()) {
-      auto attempt = take_next_attempt();
-      deactivate_attempt(attempt);
-      refuse(std::move(attempt));
+  /// For a panic that passes the backlogs here, and that the log will have after `panic_index`.
+  /// The leader cancels their plays. A refusal here would let a console's later requests pass the
+  /// copies that wait at a second voter.
+  void observe_panic(LogIndex panic_index) {
+    for (const auto console_hash : turns_) {
+      auto& console = consoles_.at(console_hash);
+      console.is_passed_by_panic = true;
+      for (auto& attempt : console.backlog) {
+        auto& known_index = attempt.backlog_head->known_panic_index;
+        known_index = known_index.value_or(panic_index);
+      }
     }
   }
 
@@ -125,6 +135,8 @@ class FairQueue {
     LogIndex head_panic_index;
     /// The head has left, and the next arrival starts `backlog`.
     bool is_head_new = false;
+    /// A panic has arrived at this voter since the last attempt of `backlog`.
+    bool is_passed_by_panic = false;
   };
 
   void add_cost(Attempt& attempt, Console& console) {

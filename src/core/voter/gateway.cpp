@@ -38,7 +38,7 @@ void Gateway::submit_request(AttemptId attempt, EncodedRequest request, LocalTim
   const auto backlog = backlogs_.find(console);
   const bool has_backlog = backlog != backlogs_.end();
   if (added.request.is_panic) {
-    clear_queues_for_panic(console);
+    order_queues_for_panic(added.request);
     add_attempt(std::move(added));
   } else if (attempts_.size() + queue_.size() + waiting_.size() >= kMaxAttemptCount ||
              (has_backlog && backlog->second.arrival != arrival)) {
@@ -75,21 +75,26 @@ void Gateway::admit_waiting_attempts() {
   if (!waiting_.empty()) context_.wake_at(context_.now + kAdmissionInterval);
 }
 
-void Gateway::clear_queues_for_panic(std::uint64_t console) {
-  const auto refuse = [this](Attempt attempt) {
-    // A retry gets its answer from the log.
-    attempt.is_superseded = true;
-    if (state_machine_.find_record(attempt.request.id_hash,
-                                   state_machine_.get_state().get_request_scope()) != nullptr)
-      return add_attempt(std::move(attempt));
-    answer_attempt(attempt, make_refusal(RefusalReason::kSuperseded));
+void Gateway::order_queues_for_panic(const EncodedRequest& panic) {
+  const auto& state = state_machine_.get_state();
+  const auto is_logged = [&](const EncodedRequest& request) {
+    return state_machine_.find_record(request.id_hash, state.get_request_scope()) != nullptr;
   };
   const auto activate = std::bind_front(&Gateway::add_attempt, this);
   queue_.pop_arrivals(activate);
-  // The console may have sent both to a second voter, which would not learn of a refusal here.
-  queue_.flush_backlog(console, activate);
-  queue_.clear_backlogs(refuse);
-  while (!waiting_.empty()) refuse(take_waiting_attempt());
+  // The order of one console holds for every kind of request.
+  queue_.flush_backlog(panic.console_hash, activate);
+  if (!is_logged(panic)) queue_.observe_panic(state.stamped_panic_index);
+  while (!waiting_.empty()) {
+    auto attempt = take_waiting_attempt();
+    attempt.is_superseded = true;
+    // A retry gets its answer from the log.
+    if (is_logged(attempt.request)) {
+      add_attempt(std::move(attempt));
+    } else {
+      answer_attempt(attempt, make_refusal(RefusalReason::kSuperseded));
+    }
+  }
 }
 
 Gateway::Attempt Gateway::take_waiting_attempt() {

@@ -117,8 +117,8 @@ class Gateway {
 
   void add_attempt(Attempt attempt);
   void admit_waiting_attempts();
-  /// Nothing that has arrived before a panic of `console` may run after it.
-  void clear_queues_for_panic(std::uint64_t console);
+  /// No play that has arrived before `panic` may run after it.
+  void order_queues_for_panic(const EncodedRequest& panic);
   [[nodiscard]] std::size_t count_unlogged_attempts() const {
     return unlogged_count_ + queue_.size();
   }

@@ -42,7 +42,7 @@ CUELOCK_SCHEMA(AppendRequest, term, slice, commit_index, readmit_index, readmit_
 CUELOCK_SCHEMA(AppendReply, term, received_index, durable_index, resend_after, recovery_state,
                sync_duration, has_fast_sink_link, request_sent_at, request_span)
 CUELOCK_SCHEMA(Handover, term, is_resignation)
-CUELOCK_SCHEMA(BacklogHead, low_word, high_word)
+CUELOCK_SCHEMA(BacklogHead, low_word, high_word, received_frame, known_panic_index)
 CUELOCK_SCHEMA(ForwardedRequests, received_frame, level_time, scope, sizes, payloads, last_sequence,
                predecessor_sequence, sender, log_position, is_ambiguous, uncertainty_frames,
                has_later_input, backlog_head)

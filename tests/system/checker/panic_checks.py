@@ -116,7 +116,7 @@ def find_backlog_start(record, attempt):
     # The head of a backlog may be answered before a later request joins it.
     start_ns = min(other.sent_at_ns for other in own)
     return min(
-        other.reply.get("log_index", math.inf)
+        (other.reply or {}).get("log_index", math.inf)
         for other in record.attempts
         if (other.voter, other.request.get("console"))
         == (attempt.voter, attempt.request.get("console"))

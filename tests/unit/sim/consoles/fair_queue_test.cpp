@@ -38,17 +38,17 @@ class FairQueueTest : public ShowScenario {
       ASSERT_GT(reply.log_index, std::exchange(last_index, reply.log_index));
     }
   }
-  /// Each attempt must precede `panic` in the log, or be refused for `reason`, as the last one is.
-  void expect_end_at_panic(const Attempts& attempts, const Reply& panic, RefusalReason reason) {
+  /// Each attempt must precede `panic` in the log, or be cancelled, as the last one is.
+  void expect_end_at_panic(const Attempts& attempts, const Reply& panic) {
     for (const auto* attempt : attempts) {
       const auto reply = wait_for_reply(*attempt);
       if (reply.status == ReplyStatus::kAcknowledged) {
         ASSERT_LT(reply.log_index, panic.log_index);
       } else {
-        ASSERT_THAT(reply, is_refused(reason));
+        ASSERT_THAT(reply, is_refused(RefusalReason::kCancelledByPanic));
       }
     }
-    EXPECT_THAT(*attempts.back()->reply, is_refused(reason));
+    EXPECT_THAT(*attempts.back()->reply, is_refused(RefusalReason::kCancelledByPanic));
   }
 };
 
@@ -100,7 +100,7 @@ TEST_F(FairQueueTest, ArrayForTwoVotersKeepsItsOrder) {
   expect_log_order(copies);
 }
 
-TEST_F(FairQueueTest, PanicOnTheSameVoterRefusesTheBacklogExceptForARetry) {
+TEST_F(FairQueueTest, PanicOnTheSameVoterCancelsTheBacklogExceptForARetry) {
   auto cue = make_cue();
   cue.console = "array";
   ASSERT_THAT(send_request(cue), is_acknowledged());
@@ -109,7 +109,7 @@ TEST_F(FairQueueTest, PanicOnTheSameVoterRefusesTheBacklogExceptForARetry) {
   advance_time(2ms);
   const auto panic = send_request(make_transport(TransportVerb::kPanic), list_followers()[0]);
   ASSERT_THAT(panic, is_on_time());
-  expect_end_at_panic(array, panic, RefusalReason::kSuperseded);
+  expect_end_at_panic(array, panic);
   EXPECT_THAT(wait_for_reply(retry), is_acknowledged());
 }
 
@@ -119,7 +119,7 @@ TEST_F(FairQueueTest, PanicWithinAFrameOnAnotherVoterCancelsTheBacklogThroughAnE
   const auto panic = send_request(make_transport(TransportVerb::kPanic), list_followers()[1]);
   ASSERT_THAT(panic, is_on_time());
   fail_leader();
-  expect_end_at_panic(array, panic, RefusalReason::kCancelledByPanic);
+  expect_end_at_panic(array, panic);
 }
 
 TEST_F(FairQueueTest, PanicDoesNotCancelALaterArrayOrTheRetryOfAnAcknowledgedCue) {

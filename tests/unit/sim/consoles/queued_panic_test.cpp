@@ -225,6 +225,71 @@ TEST_F(QueuedPanicTest, PanicDoesNotCancelALaterArrayThatStartsWithAnOldRetry) {
   EXPECT_EQ(count_acknowledged(submit_array(follower_, requests)), 300);
 }
 
+TEST_F(QueuedPanicTest, PanicCancelsABacklogThatIsOlderThanTheRequestTimeout) {
+  delay_link(follower_, leader_, 10ms);
+  auto array = submit_array(follower_, make_array(600));
+  for (const auto end = cluster_->get_time() + kRequestTimeout + 100ms;
+       cluster_->get_time() < end;) {
+    wait_for_reply(*array[100]);
+    array = submit_array(follower_, make_array(600));
+  }
+  advance_time(2ms);
+  const auto panic = send_request(make_panic("operator"), other_follower_);
+  ASSERT_THAT(panic, is_acknowledged());
+  EXPECT_EQ(count_acknowledged(array, panic.log_index), 0);
+}
+
+TEST_F(QueuedPanicTest, SecondPanicCancelsAnArrayBehindACancelledBacklog) {
+  submit_array(follower_, make_array(3000));
+  advance_time(2ms);
+  ASSERT_THAT(send_request(make_panic("operator"), other_follower_), is_acknowledged());
+  const auto array = submit_array(follower_, make_array());
+  advance_time(4ms);
+  const auto panic = send_request(make_panic("operator"), other_follower_);
+  ASSERT_THAT(panic, is_acknowledged());
+  EXPECT_EQ(count_acknowledged(array, panic.log_index), 0);
+}
+
+TEST_F(QueuedPanicTest, PanicOnOneOfTwoVotersKeepsTheOrderOfAnotherConsole) {
+  auto requests = make_array(600);
+  for (auto& request : requests) {
+    for (auto& action : std::get<Cue>(request.command).actions) action.type = ActionType::kStop;
+  }
+  submit_array(follower_, requests);
+  const auto stops = submit_array(other_follower_, requests);
+  advance_time(2ms);
+  cluster_->submit_request(follower_, make_panic("operator"));
+  const auto play = make_array(1).front();
+  cluster_->submit_request(follower_, play);
+  const auto reply = send_request(play, other_follower_);
+  EXPECT_GT(reply.log_index, wait_for_reply(*stops.back()).log_index);
+}
+
+TEST_F(QueuedPanicTest, EachPanicOfOneVoterCancelsOnlyTheEarlierArrays) {
+  // The head is an old retry, so its position in the log orders nothing.
+  const auto requests = make_array(600);
+  ASSERT_THAT(send_request(requests.front(), follower_), is_acknowledged());
+  advance_time(kRequestTimeout + 100ms);
+  const auto first_array = submit_array(follower_, requests);
+  advance_time(1ms);
+  const auto& first_panic = cluster_->submit_request(follower_, make_panic("operator"));
+  const auto second_array = submit_array(follower_, make_array());
+  cluster_->submit_request(follower_, make_panic("operator"));
+  const auto third_array = submit_array(follower_, make_array());
+  EXPECT_EQ(count_acknowledged(first_array, wait_for_reply(first_panic).log_index), 0);
+  EXPECT_EQ(count_acknowledged(second_array), 0);
+  EXPECT_EQ(count_acknowledged(third_array), 300);
+}
+
+TEST_F(QueuedPanicTest, RetryOfAnOldPanicDoesNotEndABacklog) {
+  const auto panic = make_panic("operator");
+  ASSERT_THAT(send_request(panic, follower_), is_acknowledged());
+  const auto array = submit_array(follower_, make_array(600));
+  advance_time(2ms);
+  cluster_->submit_request(follower_, panic);
+  EXPECT_EQ(count_acknowledged(array), 600);
+}
+
 TEST_F(QueuedPanicTest, PanicCancelsTheEarlierArrayOfAVoterWhoseClockIsAhead) {
   advance_clock_estimate(follower_);
   advance_to_frame_start();
