@@ -131,7 +131,10 @@ The simulator shows the same collapse at 42 µs (`CUELOCK_LOAD_PACKET_US=42`, `T
 | 200 cues/s | 1,187; 1,155, with the worst at 959 and 379 ms | 189; 623 |
 | 1,400 cues/s | 74; 517 | 4,340; 7,034 |
 
-48 surfaces on the same machines, with that fix: 15 s of 200 cues/s, a burst per second and faders. The old build ran twice, the others once.
+The first half of the fix was wrong, and is undone: one sink with 8 to 14 ms of extra delay stayed a member, and cues took 104 to 201 ms instead of 61. Without it, the second row is 508 cues/s and 3,407 blank surface ticks.
+The rule for gaps excludes healthy sinks when every link loses packets: none at 3%, 2 or 3 in 0.9 s at 5%, and about 20 at 10%, with one blank.
+
+48 surfaces on the same machines, with both halves of that fix: 15 s of 200 cues/s, a burst per second and faders. The old build ran twice, the others once.
 
 | Build | Sinks | On time, % | Not acknowledged, of 6,000 | Defective ticks | Worst, ms | Longest time with one member, s |
 | --- | --- | --- | --- | --- | --- | --- |

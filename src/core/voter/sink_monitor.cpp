@@ -45,8 +45,7 @@ SinkMonitor::SinkMonitor(NodeContext& context) : context_(context), links_(conte
 Duration SinkMonitor::get_lag(const Link& link) const {
   if (link.unanswered_times.empty() || answered_time_ < link.unanswered_times.front())
     return Duration::min();
-  // A sink that keeps answering late is busy. Its exclusion would double its partner's work.
-  return answered_time_ - std::max(link.unanswered_times.front(), link.answered_time);
+  return answered_time_ - link.unanswered_times.front();
 }
 
 bool SinkMonitor::is_silent(const Link& link, bool is_arbiter) const {
@@ -70,7 +69,7 @@ void SinkMonitor::receive_answer(const Origin& origin, const SinkProbe& probe) {
   // An outage or a change of the delay makes only one gap.
   (link.losses <<= 1)[0] = times.front() < probe.sent_at;
   times.erase(times.begin(), std::ranges::upper_bound(times, probe.sent_at));
-  link.answered_time = answered_time_ = std::max(answered_time_, probe.sent_at);
+  answered_time_ = std::max(answered_time_, probe.sent_at);
 }
 
 void SinkMonitor::receive_observation(const Origin& origin, const SinkObservation& observation) {

@@ -35,8 +35,6 @@ class SinkMonitor {
     bool has_penalty = false;
     /// The end of the last silence.
     LocalTime recovery_time = kDistantPast;
-    /// `answered_time_` when its last answer arrived.
-    LocalTime answered_time = kDistantPast;
     /// The greatest lag in the current and the previous window.
     std::array<Duration, 2> max_lags{};
   };

@@ -61,6 +61,17 @@ TEST_P(StallingSinksTest, CommonDelayOfAllAnswersExcludesNoSink) {
   EXPECT_EQ(displays_->take_figures().excluded_sinks, NodeList());
 }
 
+TEST_P(StallingSinksTest, SinkBehindASlowLinkIsExcluded) {
+  start_pair(GetParam(), 4);
+  const auto sink = get_witness();
+  run_load_until_phase(0ms, 600ms);
+  cluster_->get_network().add_two_way_fault({sink}, exclude_nodes(nodes_, {sink}),
+                                            {.fixed_delay = 10ms}, 600ms);
+  advance_time(300ms);
+  EXPECT_FALSE(is_member(sink));
+  EXPECT_LE(finish_load().max_latency, kMaxPairCueLatency);
+}
+
 TEST_P(StallingSinksTest, StallWithoutACueExcludesNoSink) {
   start_pair(GetParam());
   for (const auto sink : sinks_) {
