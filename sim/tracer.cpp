@@ -259,6 +259,11 @@ std::string format_command(const Cancel& cancel) {
   return "cancel " + cancel.target_request_id;
 }
 
+std::string format_command(const RigChange& change) {
+  return fmt::format("rig_revision={} absent_count={}", change.revision,
+                     change.absent_surfaces.to_vector().size());
+}
+
 std::string format_command(const ServiceChange& change) {
   return fmt::format("surface={} in_service={}", change.surface.value, change.in_service);
 }

@@ -149,7 +149,8 @@ using Operation = std::variant<TermStart, Readmit, StampedRequest, RefusedReques
 
 [[nodiscard]] inline bool is_timed(const Request& request) {
   return !std::holds_alternative<ServiceChange>(request.command) &&
-         !std::holds_alternative<ShowPart>(request.command);
+         !std::holds_alternative<ShowPart>(request.command) &&
+         !std::holds_alternative<RigChange>(request.command);
 }
 
 /// True for the operations that determine frames.

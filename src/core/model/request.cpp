@@ -60,8 +60,20 @@ Result<> validate_command(const ShowPart& part, const Rig& rig) {
 }
 
 Result<> validate_command(const ServiceChange& change, const Rig& rig) {
-  if (change.surface.value < rig.surfaces.size()) return {};
-  return make_error("surface {} is not in the rig", change.surface.value);
+  if (change.surface.value >= rig.surfaces.size())
+    return make_error("surface {} is not in the rig", change.surface.value);
+  const Surface& surface = rig.surfaces[change.surface.value];
+  if (surface.state == SurfaceState::kPresent) return {};
+  return make_error("{} is not in the rig; add it with `cuelock rig apply`", surface.name);
+}
+
+Result<> validate_command(const RigChange& change, const Rig& /*rig*/) {
+  return validate_ranges(
+             {{"rig_revision", change.revision, INT32_MAX},
+              {"surface_count", static_cast<std::int64_t>(change.surface_count), kMaxSurfaceCount}})
+      .and_then([&] {
+        return validate_lengths({{"description", change.description, 0, kMaxRigDescriptionBytes}});
+      });
 }
 
 Result<> validate_command(const MediaSwitch& media, const Rig& rig) {
@@ -167,6 +179,10 @@ std::uint64_t compute_expanded_fingerprint(const Request& request) {
           [&](const ShowPart& part) { hash = hash_integers(hash, part.load_id, part.part_index); },
           [&](const Cancel& cancel) { hash = hash_bytes(cancel.target_request_id, hash); },
           [&](const MediaSwitch& media) { hash = hash_integers(hash, media.version.value); },
+          [&](const RigChange& change) {
+            hash = hash_integers(hash_bytes(change.absent_surfaces.get_bitmap(), hash),
+                                 change.revision, change.surface_count);
+          },
           [&](const ServiceChange& change) {
             hash = hash_integers(hash, change.surface.value, change.in_service);
           },

@@ -74,7 +74,24 @@ struct ShowPart {
   bool operator==(const ShowPart&) const = default;
 };
 
-using Command = std::variant<Cue, Cancel, ServiceChange, MediaSwitch, TransportCommand, ShowPart>;
+/// Records which surfaces the rig has from this entry on. It states the whole result, so repeating
+/// it changes nothing. It changes no frame and is therefore untimed.
+struct RigChange {
+  std::int64_t revision = 0;
+  /// The ids in use. A node whose Rig has fewer still applies this entry.
+  std::size_t surface_count = 0;
+  /// They are out of service, whatever an operator requests. A surface that a later change omits
+  /// here returns to service when it is presented.
+  SurfaceSet absent_surfaces;
+  /// For the report. Empty for the entry that completes a change.
+  std::string description;
+  bool operator==(const RigChange&) const = default;
+};
+
+inline constexpr std::size_t kMaxRigDescriptionBytes = 512;
+
+using Command =
+    std::variant<Cue, Cancel, ServiceChange, MediaSwitch, TransportCommand, ShowPart, RigChange>;
 
 /// The surface groups that one action names. The show of the voter that decoded the request may be
 /// outdated, so the leader expands them again.

@@ -98,6 +98,10 @@ SurfaceSet Rig::get_surfaces(SurfaceState state) const {
   return matching;
 }
 
+SurfaceSet Rig::get_initial_surfaces() const {
+  return SurfaceSet::make_prefix(std::ranges::count(surfaces, false, &Surface::is_added));
+}
+
 Rig Rig::revert_names() const {
   Rig original = *this;
   for (Surface& surface : original.surfaces) surface.name = surface.get_original_name();

@@ -164,6 +164,8 @@ struct Rig {
   /// Every id, in any state.
   [[nodiscard]] SurfaceSet get_all_surfaces() const;
   [[nodiscard]] SurfaceSet get_surfaces(SurfaceState state) const;
+  /// Those with which the cluster was created.
+  [[nodiscard]] SurfaceSet get_initial_surfaces() const;
   /// The meaning of "all" in a request.
   [[nodiscard]] SurfaceSet get_addressable_surfaces() const {
     return revision == 0 ? get_all_surfaces()

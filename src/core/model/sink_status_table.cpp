@@ -36,12 +36,14 @@ bool SinkStatusTable::receive_status(const Origin& origin, const SinkStatus& sta
 }
 
 void SinkStatusTable::set_status(const Origin& origin, const SinkStatus& status) {
-  rows_.at(context_.rig.get_sink_index(origin.node)) = {origin.node, origin.incarnation, status,
-                                                        context_.now};
+  auto& row = rows_.at(context_.rig.get_sink_index(origin.node));
+  row = {origin.node, origin.incarnation, status, context_.now};
+  // While a surface is being added, the sink may have another number of them than this node.
+  row.status.surfaces.resize(context_.rig.surfaces.size());
   if (context_.rig.has_sink_pairs()) {
     merge_rows();
   } else {
-    merged_ = status;
+    merged_ = row.status;
   }
 }
 

@@ -17,6 +17,11 @@ bool ClusterStatus::has_redundant_sinks(const Rig& rig) const {
   });
 }
 
+bool ClusterStatus::is_removed(SurfaceId surface, const Rig& rig) const {
+  return rig.surfaces.at(surface.value).state == SurfaceState::kRemoved &&
+         out_of_service.contains(surface);
+}
+
 void ClusterStatus::derive_readiness(const Rig& rig, bool accepting) {
   ready = accepting && presenting && leader.has_value();
   redundant = healthy_voters.count() > (rig.voter_count / 2) + 1;

@@ -174,6 +174,8 @@ struct ClusterStatus {
   [[nodiscard]] bool is_presenting(NodeId sink, const SurfaceSet& required = {}) const;
   /// Each sink of a pair presents all of its surfaces that are in service. True for a single sink.
   [[nodiscard]] bool has_redundant_sinks(const Rig& rig) const;
+  /// A sink that has not restarted since a surface returned has it in service.
+  [[nodiscard]] bool is_removed(SurfaceId surface, const Rig& rig) const;
   /// Sets `ready` and `redundant` from the other fields and whether the leader accepts cues.
   void derive_readiness(const Rig& rig, bool accepting);
 };

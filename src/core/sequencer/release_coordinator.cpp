@@ -327,7 +327,7 @@ void ReleaseCoordinator::append_outcome(Outcome outcome) {
                 [&](const UnconfirmedCue& cue) { return cue.index <= state.decided_index; });
   for (const auto index : state.unconfirmed_cancels) {
     if (index <= outcome.last_index)
-      outcome.unconfirmed_cues.push_back({index, context_.rig.get_all_surfaces()});
+      outcome.unconfirmed_cues.push_back({index, context_.rig.get_addressable_surfaces()});
   }
   std::ranges::sort(outcome.unconfirmed_cues, {}, &UnconfirmedCue::index);
   if (!outcome.unconfirmed_cues.empty()) {
@@ -346,8 +346,10 @@ void ReleaseCoordinator::append_outcome(Outcome outcome) {
 void ReleaseCoordinator::update_optional_surfaces() {
   const auto& state = state_machine_.get_state();
   const auto leaving = dark_surfaces_ - state.out_of_service;
-  const auto returning = state.out_of_service - dark_surfaces_ - state.disabled_by_operator;
-  for (const auto surface : (leaving | returning).to_vector()) {
+  const auto returning = state.out_of_service - dark_surfaces_ - state.disabled_by_operator -
+                         state.absent_surfaces - state.joining_surfaces;
+  // While a surface is being added, a sink may have an id that this voter lacks.
+  for (const auto surface : ((leaving | returning) & context_.rig.get_all_surfaces()).to_vector()) {
     if (!context_.rig.surfaces.at(surface.value).optional) continue;
     context_.record_event("optional_surface_changed");
     append_operation(

@@ -88,6 +88,19 @@ void Sequencer::log_takeovers(const SinkStatus& status) {
   if (!list.takeovers.empty()) append_operation(store_, state_machine_, list);
 }
 
+void Sequencer::admit_joining_surfaces(const SinkStatus& status) {
+  const auto& state = state_machine_.get_state();
+  for (const auto surface : (state.joining_surfaces - state.disabled_by_operator).to_vector()) {
+    if (surface.value >= status.surfaces.size()) return;
+    const auto& surface_status = status.surfaces[surface.value];
+    if (!status.presenting || !surface_status.on_air || surface_status.dark) continue;
+    context_.record_event("surface_joined");
+    append_operation(store_, state_machine_,
+                     StampedRequest{{.command = ServiceChange{surface, true}},
+                                    context_.rig.frame_rate.get_frame_at(get_stamp_inputs().now)});
+  }
+}
+
 void Sequencer::chase_timecode(const TimecodeTracker& tracker) {
   // An anchor cannot be refused, so it must not depend on a request that still can.
   const auto& state = state_machine_.get_state();

@@ -24,6 +24,8 @@ class Sequencer {
     coordinator_.receive_report(sender, report);
   }
   void log_takeovers(const SinkStatus& status);
+  /// Returns the surfaces that a RigChange has admitted to service, once `status` presents them.
+  void admit_joining_surfaces(const SinkStatus& status);
   void chase_timecode(const TimecodeTracker& tracker);
   /// `outage_starts` is Gateway::get_outage_starts.
   void poll(LogIndex commit_index, VoterSet healthy_voters,

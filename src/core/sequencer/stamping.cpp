@@ -248,6 +248,11 @@ std::optional<Refusal> stamp_command(const ServiceChange& /*change*/, StampedReq
   return std::nullopt;
 }
 
+std::optional<Refusal> stamp_command(const RigChange& /*change*/, StampedRequest& /*stamped*/,
+                                     const StampInputs& /*inputs*/) {
+  return std::nullopt;
+}
+
 ShowFrame get_first_releasable_frame(const StampInputs& inputs) {
   const auto [cutoff_advance, is_congested] = inputs.sink_load;
   // The holds are as slow as the announcement. At a congested sink they come with the records.

@@ -46,6 +46,14 @@ void replay_resolution(TransportState& transport, const StampedRequest& stamped,
   }
 }
 
+void apply_rig_change(VoterState& state, const RigChange& change) {
+  const auto admitted = (state.absent_surfaces & SurfaceSet::make_prefix(change.surface_count)) -
+                        change.absent_surfaces;
+  state.absent_surfaces = (state.absent_surfaces - admitted) | change.absent_surfaces;
+  state.joining_surfaces = (state.joining_surfaces | admitted) - state.absent_surfaces;
+  state.out_of_service = state.out_of_service | state.absent_surfaces;
+}
+
 }  // namespace
 
 VoterState::VoterState(const Rig& rig)
@@ -241,16 +249,20 @@ void VoterStateMachine::apply_operation(StampedRequest& stamped) {
 }
 
 void VoterStateMachine::apply_untimed(Request& request) {
-  const auto* change = std::get_if<ServiceChange>(&request.command);
-  if (change == nullptr) {
-    state_.shows.add_part(std::get<ShowPart>(std::move(request.command)), position_.index);
+  if (auto* part = std::get_if<ShowPart>(&request.command)) {
+    state_.shows.add_part(std::move(*part), position_.index);
     if (!state_.shows.is_loading()) remap_playheads();
     return;
   }
   auto& previous = state_.previous_out_of_service;
   previous.erase(previous.begin(), previous.upper_bound(state_.release_index));
   previous[position_.index] = state_.out_of_service;
-  if (change->in_service) {
+  const auto* change = std::get_if<ServiceChange>(&request.command);
+  if (change == nullptr) {
+    apply_rig_change(state_, std::get<RigChange>(request.command));
+  } else if (change->in_service) {
+    if (state_.absent_surfaces.contains(change->surface)) return;
+    state_.joining_surfaces.erase(change->surface);
     state_.out_of_service.erase(change->surface);
     state_.disabled_by_operator.erase(change->surface);
   } else {

@@ -57,6 +57,9 @@ struct VoterState {
   std::map<LogIndex, SurfaceSet> previous_out_of_service;
   /// The part of `out_of_service` that only an operator may return.
   SurfaceSet disabled_by_operator;
+  /// The parts of `out_of_service` that a RigChange keeps out, and that it has admitted.
+  SurfaceSet absent_surfaces;
+  SurfaceSet joining_surfaces;
   /// The last logged epoch of each surface.
   std::vector<Epoch> epochs;
   /// The media switches that were not refused, by index. The initial version has index 0.

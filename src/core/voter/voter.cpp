@@ -153,6 +153,7 @@ void Voter::handle_sink_status(const Origin& origin, const SinkStatus& status) {
   if (!sinks_.receive_status(origin, status, clock_.get_show_time(context_.now))) return;
   release_ = std::max(release_, status.release);
   if (sequencer_) sequencer_->log_takeovers(sink_status_);
+  if (sequencer_) sequencer_->admit_joining_surfaces(sink_status_);
 }
 
 void Voter::observe_sink_round(const SinkRound& round) {

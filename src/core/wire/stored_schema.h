@@ -38,6 +38,7 @@ CUELOCK_SCHEMA(SurfaceGroup, name, surfaces, surface_names)
 CUELOCK_SCHEMA(ConsoleGroup, name, consoles)
 CUELOCK_SCHEMA(Show, name, lists, surface_groups, console_groups, asset_name_hashes)
 CUELOCK_SCHEMA(ShowPart, load_id, part_index, is_last, fragment)
+CUELOCK_SCHEMA(RigChange, revision, surface_count, absent_surfaces, description)
 CUELOCK_SCHEMA(GroupReference, action_index, group_names, other_surfaces)
 
 CUELOCK_CUSTOM_SCHEMA(Request) {
@@ -51,6 +52,7 @@ CUELOCK_CUSTOM_SCHEMA(Request) {
   visitor.template visit_alternative<ShowPart>(11, model.command);
   CUELOCK_FIELDS(12, group_references, protects_layers, expected_cue_number, asset_name_hashes,
                  expected_show_index, expected_playhead_index)
+  visitor.template visit_alternative<RigChange>(18, model.command);
 }
 
 CUELOCK_CUSTOM_SCHEMA(Layer) {

@@ -107,6 +107,7 @@ inline constexpr std::string_view kManifestMissingCode = "manifest_missing";
 
 /// `request` is not a ShowPart.
 [[nodiscard]] inline std::string_view get_request_path(const Request& request) {
+  if (std::holds_alternative<RigChange>(request.command)) return get_route(Endpoint::kService).path;
   return get_route(static_cast<Endpoint>(request.command.index())).path;
 }
 

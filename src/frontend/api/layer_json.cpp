@@ -32,10 +32,12 @@ boost::json::object encode_layer_state(const Layer& layer, std::size_t index, Sh
 
 boost::json::object encode_layers(const PlaybackState& state, ShowFrame frame, const Rig& rig) {
   boost::json::array surfaces;
-  for (const auto& surface : rig.surfaces) {
+  for (SurfaceId id; id.value < rig.surfaces.size(); ++id) {
+    const Surface& surface = rig.surfaces[id.value];
+    if (surface.state == SurfaceState::kRemoved) continue;
     boost::json::array layers;
     for (std::size_t index = 0; index < kLayerCount; ++index) {
-      const Layer& layer = state.layers.at((surfaces.size() * kLayerCount) + index);
+      const Layer& layer = state.layers.at((id.value * kLayerCount) + index);
       if (!layer.empty()) layers.emplace_back(encode_layer_state(layer, index, frame, rig));
     }
     surfaces.push_back({{"name", surface.name},

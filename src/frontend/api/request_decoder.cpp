@@ -217,6 +217,22 @@ ServiceChange read_service_change(FieldReader& reader, const NameIndex& names) {
   return {surface.value_or(SurfaceId()), reader.read_required<bool>("in_service").value_or(false)};
 }
 
+RigChange read_rig_change(FieldReader& reader) {
+  RigChange change{reader.read_required<std::int64_t>("rig_revision").value_or(0)};
+  // One character per surface, because the voter may not know their names yet.
+  const auto flags = reader.read_string("present_surfaces");
+  if (flags.size() > kMaxSurfaceCount || flags.find_first_not_of("01") != std::string_view::npos) {
+    reader.reject_field("present_surfaces", "a string with a 0 or a 1 for each surface");
+    return change;
+  }
+  for (const char flag : flags) {
+    if (flag == '0') change.absent_surfaces.insert(SurfaceId(change.surface_count));
+    ++change.surface_count;
+  }
+  change.description = reader.read_optional<std::string_view>("description").value_or("");
+  return change;
+}
+
 MediaSwitch read_media_switch(FieldReader& reader, const NameIndex& names) {
   const auto version = parse_media_version(reader.read_string("media_version"));
   if (!version) reader.reject_field("media_version", "a string of 16 hexadecimal digits");
@@ -236,6 +252,8 @@ Command read_command(FieldReader& reader, const Route& route, SurfaceResolver& r
   if (route.endpoint == kVerb)
     return TransportCommand{{read_operation(reader, route.verb, resolver)}};
   if (route.endpoint == kTransport) return read_operations(reader, resolver);
+  if (route.endpoint == kService && reader.has_field("rig_revision"))
+    return read_rig_change(reader);
   if (route.endpoint == kService) return read_service_change(reader, names);
   if (route.endpoint == kMedia) return read_media_switch(reader, names);
   return Cancel{std::string(reader.read_string("target_request_id"))};
@@ -315,7 +333,8 @@ const Route& infer_route(JsonElement json) {
   FieldReader reader(json);
   if (reader.has_field("target_request_id")) return get_route(Endpoint::kCancel);
   if (reader.has_field("media_version")) return get_route(Endpoint::kMedia);
-  if (reader.has_field("in_service")) return get_route(Endpoint::kService);
+  if (reader.has_field("in_service") || reader.has_field("rig_revision"))
+    return get_route(Endpoint::kService);
   return get_route(reader.has_field("operations") ? Endpoint::kTransport : Endpoint::kCues);
 }
 

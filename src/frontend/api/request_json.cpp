@@ -89,6 +89,14 @@ boost::json::object encode_request(const Request& request, const Rig& rig) {
             json["operations"] = encode_operations(command, rig);
           },
           [](const ShowPart&) { CUELOCK_INVARIANT(false); },
+          [&](const RigChange& change) {
+            std::string flags;
+            for (SurfaceId id; id.value < change.surface_count; ++id)
+              flags += change.absent_surfaces.contains(id) ? '0' : '1';
+            json["rig_revision"] = change.revision;
+            json["present_surfaces"] = flags;
+            json["description"] = change.description;
+          },
           [&](const ServiceChange& change) {
             json["surface"] = rig.surfaces.at(change.surface.value).name;
             json["in_service"] = change.in_service;

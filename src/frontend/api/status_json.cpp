@@ -68,6 +68,7 @@ std::optional<NodeId> read_node(ObjectReader& reader, std::string_view key,
 boost::json::array encode_surface_statuses(const ClusterStatus& status, const Rig& rig) {
   boost::json::array json;
   for (SurfaceId id; id.value < status.surfaces.size(); ++id) {
+    if (status.is_removed(id, rig)) continue;
     const auto& surface = status.surfaces[id.value];
     json.push_back({{"name", rig.surfaces.at(id.value).name},
                     {"epoch", surface.epoch.value},

@@ -56,8 +56,9 @@ boost::json::object encode_rig(const Rig& rig, NodeId node, const std::vector<No
     }
   }
   auto& surfaces = json["surfaces"].emplace_array();
-  for (const auto& surface : rig.surfaces) {
-    const SurfaceId id(surfaces.size());
+  for (SurfaceId id; id.value < rig.surfaces.size(); ++id) {
+    const Surface& surface = rig.surfaces[id.value];
+    if (surface.state == SurfaceState::kRemoved) continue;
     const std::array players{rig.get_player(id, 0), rig.get_player(id, 1)};
     surfaces.push_back({{"name", surface.name},
                         {"optional", surface.optional},

@@ -362,6 +362,15 @@ Result<ClusterConfig> read_cluster_file(const std::filesystem::path& directory) 
   });
 }
 
+Result<ClusterConfig> parse_cluster_text(const std::filesystem::path& directory,
+                                         std::string_view text) {
+  ClusterConfig config{.directory = directory};
+  const auto read_root = [&](const TableReader& root) { read_cluster_table(root, config); };
+  return read_toml_text(text, kClusterFileName, kClusterFileVersion, read_root).map([&] {
+    return std::move(config);
+  });
+}
+
 std::string format_surface_tables(const Rig& rig) {
   std::string text;
   for (const Surface& surface : rig.surfaces) {

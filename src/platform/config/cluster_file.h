@@ -45,6 +45,9 @@ void check_host_address(const TableReader& table, std::string_view key, const st
 void read_cluster_table(const TableReader& root, ClusterConfig& config);
 /// The result has no manifest, assets or secrets.
 [[nodiscard]] Result<ClusterConfig> read_cluster_file(const std::filesystem::path& directory);
+/// The same for the content of that file.
+[[nodiscard]] Result<ClusterConfig> parse_cluster_text(const std::filesystem::path& directory,
+                                                       std::string_view text);
 [[nodiscard]] std::string format_surface_tables(const Rig& rig);
 /// Omits `control`, `tls`, the frame log budget and the rates of single players. Writes the paths
 /// of the nodes as they are. Throws std::system_error.

@@ -1,6 +1,8 @@
 #include "config/rig_layout.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <sstream>
 
@@ -9,6 +11,7 @@
 #include "config/endpoints.h"
 #include "parsing/table_reader.h"
 #include "system/files.h"
+#include "system/system_call.h"
 
 namespace cuelock {
 namespace {
@@ -76,15 +79,6 @@ toml::table merge_root(const TableReader& cluster, const TableReader& layout) {
   return merged;
 }
 
-Result<ClusterConfig> parse_cluster_text(const std::filesystem::path& directory,
-                                         std::string_view text) {
-  ClusterConfig config{.directory = directory};
-  const auto read_root = [&](const TableReader& root) { read_cluster_table(root, config); };
-  return read_toml_text(text, kClusterFileName, kClusterFileVersion, read_root).map([&] {
-    return std::move(config);
-  });
-}
-
 }  // namespace
 
 std::string format_layout(const ClusterConfig& config) {
@@ -130,6 +124,30 @@ Result<ClusterConfig> preview_layout(const ClusterConfig& config, std::string_vi
   changed.replaced_nodes.clear();
   apply_host_table(changed, config.hosts);
   return changed;
+}
+
+Result<> install_layout(const std::filesystem::path& directory, std::string_view layout) try {
+  // The processes of a host share the directory.
+  const FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);
+  check_system_call(::flock(lock.get(), LOCK_EX), "flock");
+  const auto path = directory / kClusterFileName;
+  const auto text = read_file(path);
+  const auto installed = text.and_then(std::bind_front(parse_cluster_text, directory));
+  if (!installed) return tl::unexpected(installed.error());
+  if (format_layout(*installed) == layout) return {};
+  const auto merged_text = merge_layout(*text, layout);
+  const auto merged = merged_text.and_then(std::bind_front(parse_cluster_text, directory));
+  if (!merged) return tl::unexpected(merged.error());
+  if (merged->cluster_id != installed->cluster_id)
+    return make_error("{} belongs to another cluster", path.string());
+  if (merged->rig.revision <= installed->rig.revision) {
+    return make_error("{} has another layout with rig_revision {}; expected less than {}",
+                      path.string(), installed->rig.revision, merged->rig.revision);
+  }
+  write_file(path, *merged_text, static_cast<mode_t>(status(path).permissions()));
+  return {};
+} catch (const std::system_error& error) {
+  return make_error("{}", error.what());
 }
 
 std::uint64_t hash_node_table(const ClusterConfig& config) {

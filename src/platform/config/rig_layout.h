@@ -17,6 +17,11 @@ namespace cuelock {
 [[nodiscard]] Result<ClusterConfig> preview_layout(const ClusterConfig& config,
                                                    std::string_view layout);
 
+/// Rewrites the cluster.toml in `directory`. Refuses the layout of another cluster, an earlier
+/// revision, and another layout with the installed revision.
+[[nodiscard]] Result<> install_layout(const std::filesystem::path& directory,
+                                      std::string_view layout);
+
 /// What sizes and addresses the tables of every process.
 [[nodiscard]] std::uint64_t hash_node_table(const ClusterConfig& config);
 /// The names and states of surfaces on which the process of `endpoint` depends.

@@ -81,7 +81,8 @@ SurfaceNames infer_surface_names(const SurfaceSet& surfaces,
                                  const std::vector<SurfaceGroup>& groups, const Rig& rig) {
   const auto group = std::ranges::find(groups, surfaces, &SurfaceGroup::surfaces);
   if (group != groups.end()) return group->name;
-  return SurfaceNames(surfaces == rig.get_all_surfaces() ? kAllSurfacesName : "");
+  // Such a show was loaded before any surface was added.
+  return SurfaceNames(surfaces == rig.get_initial_surfaces() ? kAllSurfacesName : "");
 }
 
 std::string format_action(const Action& action, const SurfaceNames& surface_names, const Rig& rig) {

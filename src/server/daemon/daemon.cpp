@@ -113,7 +113,8 @@ void check_local_address(HostAddresses addresses) {
 Result<> run_role(const LocalEndpoint& endpoint, EventLoop& loop, bool& needs_stored_log) {
   const ClusterConfig& config = endpoint.config;
   if (!endpoint.node) {
-    spdlog::info("this host is idle until `cuelock replace` assigns a node to it");
+    spdlog::info("this host is idle until `cuelock {}` assigns a node to it",
+                 config.rig.is_absent(endpoint.settings.id) ? "rig apply" : "replace");
     IdleNode idle(loop.get_context());
     loop.run_steps(idle, [&] { idle.poll(); });
     return {};

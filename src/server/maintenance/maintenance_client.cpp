@@ -61,6 +61,11 @@ bool has_lost_assignment(const ClusterConfig& config, const HostTable& hosts,
   return known.get_revision() != revision && 2 * voters.size() > config.rig.voter_count;
 }
 
+Result<LayoutState> check_layout_state(const LayoutState& state) {
+  if (state.error.empty()) return state;
+  return make_error("{}", state.error);
+}
+
 }  // namespace
 
 MaintenanceClient::MaintenanceClient(const ClusterConfig& config, NodeId endpoint,
@@ -120,7 +125,17 @@ Result<TlsInspection> MaintenanceClient::inspect_tls() const {
 }
 
 Result<LayoutState> MaintenanceClient::get_layout() const {
-  return request_message<LayoutState>(MaintenanceVerb::kGetLayout);
+  return request_message<LayoutState>(MaintenanceVerb::kGetLayout).and_then(check_layout_state);
+}
+
+Result<LayoutState> MaintenanceClient::install_layout(const std::string& layout) const {
+  const auto send_layout = [&](SecureStream& stream) {
+    stream.send_message(layout);
+    return decode_maintenance_message<LayoutState>(
+        stream.receive_message(kMaxMaintenanceReplyBytes));
+  };
+  return send_request<LayoutState>({MaintenanceVerb::kInstallLayout, process_name_}, send_layout)
+      .and_then(check_layout_state);
 }
 
 Result<LoadedLinks> MaintenanceClient::measure_loaded_links() const {

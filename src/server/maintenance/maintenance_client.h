@@ -36,6 +36,7 @@ class MaintenanceClient {
   [[nodiscard]] Result<HostInspection> inspect_host() const;
   [[nodiscard]] Result<TlsInspection> inspect_tls() const;
   [[nodiscard]] Result<LayoutState> get_layout() const;
+  [[nodiscard]] Result<LayoutState> install_layout(const std::string& layout) const;
   [[nodiscard]] Result<LoadedLinks> measure_loaded_links() const;
   /// Of several readings, the one with the shortest round trip.
   [[nodiscard]] Result<ClockReading> read_clock() const;

@@ -94,6 +94,11 @@ void MaintenanceServer::serve_connection(Connection connection, const StopSignal
     media_replica_.serve_client(stream, stop);
   } else if (request->verb == MaintenanceVerb::kGetLayout) {
     stream.send_message(encode_maintenance_message(get_layout_state(endpoint_)));
+  } else if (request->verb == MaintenanceVerb::kInstallLayout) {
+    const auto result = install_layout(endpoint_.config.directory,
+                                       stream.receive_message(kMaxMaintenanceReplyBytes));
+    stream.send_message(encode_maintenance_message(
+        result ? get_layout_state(endpoint_) : LayoutState{.error = result.error().message}));
   } else if (request->verb == MaintenanceVerb::kMeasureLoad) {
     stream.send_message(
         encode_maintenance_message(measure_loaded_links(endpoint_, announcer_.get_hosts())));

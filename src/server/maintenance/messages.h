@@ -38,8 +38,9 @@ enum class MaintenanceVerb : std::uint8_t {
   kTrace,
   kPushMedia,  ///< See transfer/push_protocol.h.
   kShutDown,
-  kReadLog,    ///< See recent_log.h.
-  kGetLayout,  ///< The reply is a LayoutState.
+  kReadLog,        ///< See recent_log.h.
+  kGetLayout,      ///< The reply is a LayoutState.
+  kInstallLayout,  ///< The client then sends a layout. The reply is a LayoutState.
 };
 
 inline constexpr int kClockReadingCount = 32;

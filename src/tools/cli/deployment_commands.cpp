@@ -98,7 +98,8 @@ Result<ExitStatus> run_restart(const DeploymentArguments& arguments) {
   for (const NodeConfig& endpoint : list_endpoints(*config)) {
     const bool is_replaced =
         get_assigned_endpoint(*config, config->hosts, endpoint.id) != endpoint.id;
-    if (arguments.all && !runs_only_sink(endpoint.id) && !is_replaced)
+    if (arguments.all && !runs_only_sink(endpoint.id) && !is_replaced &&
+        !config->rig.is_absent(endpoint.id))
       endpoints.push_back(endpoint.id);
   }
   return report_outcome(restart_endpoints(*config, endpoints, print_progress));

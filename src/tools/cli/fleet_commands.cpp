@@ -51,6 +51,7 @@ Result<ExitStatus> run_shutdown(const FleetArguments& arguments, const ClusterCo
 
 Result<ExitStatus> run_logs(const FleetArguments& arguments, const ClusterConfig& config) {
   auto endpoints = arguments.names.empty() ? list_endpoint_ids(config) : std::vector<NodeId>();
+  std::erase_if(endpoints, [&](NodeId endpoint) { return config.rig.is_absent(endpoint); });
   for (const std::string& name : arguments.names) {
     const auto named = find_endpoint(config, name);
     if (!named) return make_error("no node or spare is named {:?}", name);

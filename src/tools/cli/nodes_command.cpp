@@ -20,6 +20,7 @@ struct NodesArguments {
 void print_nodes_json(const ClusterConfig& config) {
   boost::json::array nodes;
   for (const NodeConfig& node : config.nodes) {
+    if (config.rig.is_absent(node.id)) continue;
     boost::json::object object{{"name", node.name},
                                {"role", get_role_name(node.role)},
                                {"host", node.host},
@@ -36,7 +37,8 @@ void print_nodes_json(const ClusterConfig& config) {
     }
     object["rack"] = node.rack.empty() ? boost::json::value() : boost::json::value(node.rack);
     if (node.role == Role::kSink) {
-      const SurfaceSet surfaces = config.rig.get_pair_surfaces(config.rig.get_pair(node.id));
+      const SurfaceSet surfaces = config.rig.get_pair_surfaces(config.rig.get_pair(node.id)) &
+                                  config.rig.get_surfaces(SurfaceState::kPresent);
       object["surfaces"] = encode_surfaces(surfaces.to_vector(), config.rig);
     }
     if (node.role == Role::kVoter) object["osc_port"] = node.osc_port;
@@ -65,6 +67,7 @@ void print_nodes_table(const ClusterConfig& config) {
   };
   print_row("NAME", "ROLE", "HOST", "HTTP");
   for (const NodeConfig& node : config.nodes) {
+    if (config.rig.is_absent(node.id)) continue;
     print_row(node.name, get_role_name(node.role), format_node_hosts(node),
               node.role == Role::kPlayer ? "-" : node.get_http_url());
   }

@@ -5,6 +5,7 @@
 #include <boost/json/value_from.hpp>
 
 #include "cli/commands.h"
+#include "deploy/apply_rig.h"
 #include "deploy/export_rig.h"
 #include "deploy/rig_diff.h"
 #include "maintenance/maintenance_client.h"
@@ -17,6 +18,7 @@ struct RigChangeArguments {
   std::filesystem::path cluster_directory;
   std::filesystem::path rig_path;
   bool json = false;
+  bool restarts_sink = false;
 };
 
 void print_differences(const RigDiff& diff, bool json) {
@@ -48,7 +50,7 @@ Result<ExitStatus> run_rig_export(const RigChangeArguments& arguments) {
   return ExitStatus::kSuccess;
 }
 
-Result<ExitStatus> run_rig_diff(const RigChangeArguments& arguments) {
+Result<ExitStatus> run_rig_diff(const RigChangeArguments& arguments, bool applies) {
   const auto config = load_current_config(arguments.cluster_directory);
   if (!config) return tl::unexpected(config.error());
   const auto plan =
@@ -59,7 +61,14 @@ Result<ExitStatus> run_rig_diff(const RigChangeArguments& arguments) {
   const auto diff = compare_rig(*running, *plan);
   if (!diff) return report_failure(diff.error().message);
   print_differences(*diff, arguments.json);
-  return to_exit_status(!diff->has_kind(kUnsupportedKind));
+  if (!applies) return to_exit_status(!diff->has_kind(kUnsupportedKind));
+  const auto print_line = [](const std::string& line) {
+    fmt::print("{}\n", line);
+    std::ignore = std::fflush(stdout);
+  };
+  std::ignore = std::fflush(stdout);
+  const auto result = apply_rig(*running, *plan, *diff, arguments.restarts_sink, print_line);
+  return result ? ExitStatus::kSuccess : report_failure(result.error().message);
 }
 
 }  // namespace
@@ -70,10 +79,17 @@ void add_rig_change_commands(CLI::App& rig) {
                                  [arguments] { return run_rig_export(*arguments); }),
                      arguments->cluster_directory);
   CLI::App& diff = add_command(rig, "diff", "Compare a running cluster with a rig file",
-                               [arguments] { return run_rig_diff(*arguments); });
-  diff.add_option("FILE", arguments->rig_path, "Rig file")->type_name("")->required();
-  add_cluster_option(diff, arguments->cluster_directory);
+                               [arguments] { return run_rig_diff(*arguments, false); });
+  CLI::App& apply = add_command(rig, "apply", "Change a running cluster to match a rig file",
+                                [arguments] { return run_rig_diff(*arguments, true); });
+  for (CLI::App* command : {&diff, &apply}) {
+    command->add_option("FILE", arguments->rig_path, "Rig file")->type_name("")->required();
+    add_cluster_option(*command, arguments->cluster_directory);
+  }
   add_json_flag(diff, arguments->json);
+  apply.add_flag("--restart-sink", arguments->restarts_sink,
+                 "Permit a restart of a sink without a partner, which blanks every surface");
+  apply.footer("If it is interrupted, run it again.");
 }
 
 }  // namespace cuelock

@@ -41,6 +41,7 @@ std::string format_surface_table(const ClusterStatus& status, const Rig& rig) {
   };
   auto table = format_row(kFirstHeading, "ON AIR", "STANDBY", "EPOCH", "STATE");
   for (SurfaceId id; id.value < status.surfaces.size(); ++id) {
+    if (status.is_removed(id, rig)) continue;
     const auto& surface = status.surfaces[id.value];
     table += format_row(rig.surfaces.at(id.value).name, format_node(surface.on_air, rig),
                         format_node(surface.standby, rig), surface.epoch.value,
@@ -221,6 +222,7 @@ std::string format_media_status(const ClusterStatus& status, const Rig& rig) {
   auto table =
       format_row(kFirstHeading, "VERSION", "PHASE", "PROGRESS", "DAMAGED", "REPAIRED", " STAGED");
   for (const auto player : rig.list_nodes(Role::kPlayer)) {
+    if (rig.is_absent(player)) continue;
     const auto row = std::ranges::find(status.players, player, &PlayerMedia::player);
     if (row == status.players.end()) {
       table += fmt::format("{:{}}  no report\n", rig.get_node_name(player), name_width);

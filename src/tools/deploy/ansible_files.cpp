@@ -23,9 +23,9 @@ boost::json::object make_inventory(const RigPlan& plan,
   for (const auto& [name, host] : plan.hosts) {
     boost::json::array units;
     for (const std::string& endpoint : host.endpoints) {
-      units.emplace_back(format_unit_name(endpoint));
-      if (plan.config.rig.is_sink(find_endpoint(plan.config, endpoint).value().id))
-        sink_hosts[name] = nullptr;
+      const NodeId id = find_endpoint(plan.config, endpoint).value().id;
+      units.emplace_back(format_unit_name(plan.config.get_process_name(id)));
+      if (plan.config.rig.is_sink(id)) sink_hosts[name] = nullptr;
     }
     hosts[name] = {{"ansible_host", host.address}, {"units", std::move(units)}};
     former_hosts.erase(host.address);

@@ -138,14 +138,17 @@ Result<std::string> format_settings(const std::filesystem::path& directory) {
 
 }  // namespace
 
-LayoutStates fetch_layout_states(const ClusterConfig& config,
-                                 const std::vector<NodeId>& endpoints) {
+LayoutStates fetch_layout_states(const ClusterConfig& config, const std::vector<NodeId>& endpoints,
+                                 const std::string& layout) {
   LayoutStates states;
   for (const NodeId endpoint : endpoints) states[endpoint] = {};
   std::atomic<std::size_t> next_index = 0;
   const auto fetch_states = [&] {
-    for (std::size_t index = next_index++; index < endpoints.size(); index = next_index++)
-      states.at(endpoints[index]) = MaintenanceClient(config, endpoints[index]).get_layout();
+    for (std::size_t index = next_index++; index < endpoints.size(); index = next_index++) {
+      const MaintenanceClient client(config, endpoints[index]);
+      states.at(endpoints[index]) =
+          layout.empty() ? client.get_layout() : client.install_layout(layout);
+    }
   };
   std::vector<std::jthread> threads;
   while (threads.size() < std::min(kLayoutThreadCount, endpoints.size()))
@@ -160,10 +163,8 @@ Result<ClusterConfig> fetch_running_config(const ClusterConfig& config) {
   std::vector<ClusterConfig> configs;
   std::string last_error;
   for (const auto& [endpoint, state] : fetch_layout_states(config, endpoints)) {
-    auto installed = state.and_then([&](const LayoutState& reply) -> Result<ClusterConfig> {
-      if (!reply.error.empty()) return make_error("{}", reply.error);
-      return preview_layout(config, reply.installed_layout);
-    });
+    auto installed = state.and_then(
+        [&](const LayoutState& reply) { return preview_layout(config, reply.installed_layout); });
     if (installed) {
       configs.push_back(*std::move(installed));
     } else {

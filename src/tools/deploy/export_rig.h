@@ -10,9 +10,10 @@ namespace cuelock {
 
 using LayoutStates = std::map<NodeId, Result<LayoutState>>;
 
-/// Asks `endpoints` in parallel.
+/// Asks `endpoints` in parallel. Unless `layout` is empty, each installs it first.
 [[nodiscard]] LayoutStates fetch_layout_states(const ClusterConfig& config,
-                                               const std::vector<NodeId>& endpoints);
+                                               const std::vector<NodeId>& endpoints,
+                                               const std::string& layout = {});
 
 /// `config` with the highest revision of the layout that a voter has. Fails
 /// unless a majority answers.

@@ -40,6 +40,9 @@ ShutdownResult shut_down_rig(const ClusterConfig& config) {
   std::vector<NodeId> sinks;
   std::vector<NodeId> others;
   for (const NodeId endpoint : list_endpoint_ids(config)) {
+    // The hosts of a removed surface are usually switched off.
+    if (config.rig.is_absent(endpoint) && !MaintenanceClient(config, endpoint, 100ms).get_state())
+      continue;
     const auto node = find_assigned_node(config, config.hosts, endpoint);
     (node && config.rig.is_sink(*node) ? sinks : others).push_back(endpoint);
   }

@@ -2,9 +2,11 @@
 
 #include "config/endpoints.h"
 #include "config/initialize_cluster.h"
+#include "config/rig_layout.h"
 #include "config/secrets.h"
 #include "deploy/ansible_files.h"
 #include "deploy/output_directory.h"
+#include "deploy/rig_diff.h"
 #include "runtime/identity_file.h"
 #include "showfile/show_file.h"
 #include "system/files.h"
@@ -49,7 +51,7 @@ struct DirectorySplitter {
       }
       if (!endpoint.media_directory.empty())
         link_media(source, directory / endpoint.media_directory);
-      units += format_unit_name(name) + "\n";
+      units += format_unit_name(plan.config.get_process_name(endpoint.id)) + "\n";
     }
     write_file(directory / kUnitsFileName, units);
   }
@@ -84,6 +86,53 @@ Result<> check_new_spares(const ClusterConfig& existing, const ClusterConfig& pl
   return {};
 }
 
+/// After `rig apply`, the ids, the ports and the former names are those of the cluster.
+Result<RigPlan> adopt_layout(const ClusterConfig& existing, RigPlan plan) {
+  const RigDiff diff = compare_layouts(existing, plan);
+  for (const RigDifference& difference : diff.differences) {
+    if (difference.kind == kUnsupportedKind) continue;
+    return make_error("the rig file would {}; run `cuelock rig apply` first",
+                      difference.description);
+  }
+  // The rig file still defines the settings, and the addresses of voters, sinks and spares.
+  ClusterConfig layout = plan.config;
+  layout.rig.surfaces = existing.rig.surfaces;
+  layout.rig.revision = existing.rig.revision;
+  layout.nodes.clear();
+  for (const NodeId node : layout.rig.list_nodes()) {
+    const std::string name = layout.rig.get_node_name(node);
+    const auto running = find_endpoint(existing, name);
+    const auto planned = find_endpoint(plan.config, name);
+    layout.nodes.push_back(
+        running && (!planned || planned->host == running->host) ? *running : planned.value());
+    layout.nodes.back().id = node;
+  }
+  for (NodeConfig& spare : layout.spares) {
+    const auto running = find_endpoint(existing, spare.name);
+    if (!running || running->host != spare.host) continue;
+    const NodeId id = std::exchange(spare, *running).id;
+    spare.id = id;
+  }
+  for (auto& [profile, text] : plan.cluster_files) {
+    auto merged = merge_layout(text, format_layout(layout));
+    if (!merged) return tl::unexpected(merged.error());
+    text = *std::move(merged);
+  }
+  std::erase_if(plan.hosts, [](const auto& host) { return host.second.endpoints.empty(); });
+  return parse_cluster_text({}, plan.cluster_files.at(DirectoryProfile::kComplete))
+      .map([&](ClusterConfig config) {
+        plan.config = std::move(config);
+        return std::move(plan);
+      });
+}
+
+Result<RigPlan> read_plan(const fs::path& rig_path, const std::optional<ClusterConfig>& existing) {
+  if (!existing) return read_rig_file(rig_path, generate_cluster_id());
+  if (existing->rig.revision == 0) return read_rig_file(rig_path, existing->cluster_id);
+  return read_rig_file(rig_path, existing->cluster_id, RigFileUse::kRunningCluster)
+      .and_then(std::bind_front(adopt_layout, std::cref(*existing)));
+}
+
 }  // namespace
 
 Result<RigPlan> generate_rig(const fs::path& rig_path, const fs::path& output_directory,
@@ -94,13 +143,13 @@ Result<RigPlan> generate_rig(const fs::path& rig_path, const fs::path& output_di
     if (!config) return tl::unexpected(config.error());
     existing = *std::move(config);
   }
-  const auto plan =
-      read_rig_file(rig_path, existing ? existing->cluster_id : generate_cluster_id());
+  const auto plan = read_plan(rig_path, existing);
   if (!plan) return plan;
   if (existing && format_identity(*existing) != format_identity(plan->config)) {
     return make_error(
         "{} changes the frame rate, the number of voters or the surfaces of the cluster in {}; "
-        "generate a new cluster, without --keys-from",
+        "change the surfaces with `cuelock rig apply`, or generate a new cluster, without "
+        "--keys-from",
         rig_path.string(), key_directory.string());
   }
   if (const auto result = existing ? check_new_spares(*existing, plan->config) : Result<>();

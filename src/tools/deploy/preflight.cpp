@@ -37,7 +37,9 @@ RigObservation observe_rig(const ClusterConfig& config) {
   std::atomic<std::size_t> next_index = 0;
   const auto inspect_hosts = [&] {
     for (std::size_t index = next_index++; index < inspections.size(); index = next_index++) {
-      inspections[index] = MaintenanceClient(config, endpoints[index]).inspect_host();
+      inspections[index] = config.rig.is_absent(endpoints[index])
+                               ? make_error("its surface is not in the rig")
+                               : MaintenanceClient(config, endpoints[index]).inspect_host();
     }
   };
   std::vector<std::jthread> threads;

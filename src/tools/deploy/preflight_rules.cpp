@@ -265,6 +265,7 @@ std::vector<PreflightFinding> evaluate_rig(const ClusterConfig& config,
     has_second_network = has_second_network || !endpoint.second_host.empty();
   }
   for (const NodeConfig& endpoint : endpoints) {
+    if (config.rig.is_absent(endpoint.id)) continue;
     HostRules{config, observation, endpoint, std::ssize(hosts), has_second_network, findings}
         .evaluate_endpoint();
   }

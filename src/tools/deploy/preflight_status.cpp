@@ -60,6 +60,7 @@ void evaluate_status(const Rig& rig, const NodeStatus& status,
                      std::vector<PreflightFinding>& findings) {
   for (const PlayerMedia& media : status.players) evaluate_verification(rig, media, findings);
   for (const SurfaceId surface : status.out_of_service.to_vector()) {
+    if (status.is_removed(surface, rig)) continue;
     const std::string& name = rig.surfaces.at(surface.value).name;
     findings.push_back(
         {PreflightCheck::kShow, name, "is out of service", "cuelock surface enable " + name});

@@ -25,24 +25,25 @@ Result<> ensure_redundancy(const ClusterClient& client, const Rig& rig, NodeId n
   return wait_for_majority_without(client, rig, node).map([](const NodeStatus&) {});
 }
 
-Result<> restart_endpoint(const ClusterConfig& config, const ClusterClient& client,
-                          NodeId endpoint) {
+Result<> restart_endpoint(const ClusterConfig& config, const ClusterClient& client, NodeId endpoint,
+                          const NodePredicate& is_forced) {
   const MaintenanceClient maintenance(config, endpoint);
-  if (const auto state = maintenance.get_state(); !state) {
+  const auto state = maintenance.get_state();
+  if (!state) {
     return make_error(
         "it is not running or not reachable ({0}); start it on its host with `systemctl start "
         "cuelock@{1}` or `cuelock node DIR {1}`",
-        state.error().message, get_endpoint(config, endpoint).name);
+        state.error().message, config.get_process_name(endpoint));
   }
   const auto node = find_assigned_node(config, config.hosts, endpoint);
-  if (node) {
+  if (node && state->node && !(is_forced && is_forced(*node))) {
     if (auto result = ensure_redundancy(client, config.rig, *node); !result) return result;
   }
   const auto previous = maintenance.restart_process();
   if (!previous) return tl::unexpected(previous.error());
   const auto has_restarted = [&] {
-    const auto state = maintenance.get_state();
-    return state && state->incarnation != previous->incarnation;
+    const auto current = maintenance.get_state();
+    return current && current->incarnation != previous->incarnation;
   };
   if (!poll_until(has_restarted, kStartTimeout)) {
     return make_error("it did not start within {} s; see its log", kStartTimeout / 1s);
@@ -91,7 +92,7 @@ Result<> run_with_locks(const ClusterConfig& config, std::span<const NodeId> sin
 }  // namespace
 
 Result<> restart_endpoints(const ClusterConfig& config, std::vector<NodeId> endpoints,
-                           const ProgressHandler& report_progress) {
+                           const ProgressHandler& report_progress, const NodePredicate& is_forced) {
   // A restarted process runs the installed release, and the running sinks must still hear it.
   for (const NodeId sink : config.rig.list_sinks()) {
     if (const auto result =
@@ -110,7 +111,7 @@ Result<> restart_endpoints(const ClusterConfig& config, std::vector<NodeId> endp
     while (next != endpoints.end()) {
       const NodeId endpoint = *next++;
       const std::string& name = get_endpoint(config, endpoint).name;
-      if (const auto result = restart_endpoint(config, client, endpoint); !result)
+      if (const auto result = restart_endpoint(config, client, endpoint, is_forced); !result)
         return make_error("stopped at {}: {}", name, result.error().message);
       report_progress(fmt::format("Restarted {}.", name));
       const auto node = find_assigned_node(config, config.hosts, endpoint);

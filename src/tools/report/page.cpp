@@ -26,7 +26,7 @@ constexpr auto kEmbeddedFiles = std::to_array<std::pair<std::string_view, std::s
 });
 
 /// Indexed by the alternative of Command.
-constexpr std::array kCommandNames{"cue", "cancel", "service", "media", "transport", "show"};
+constexpr std::array kCommandNames{"cue", "cancel", "service", "media", "transport", "show", "rig"};
 static_assert(kCommandNames.size() == std::variant_size_v<Command>);
 
 std::string format_count(std::int64_t count) {

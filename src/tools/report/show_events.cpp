@@ -114,6 +114,12 @@ std::optional<ShowEvent> ShowEventCollector::describe_absence(NodeId player,
 
 void ShowEventCollector::add_request(const verify::LoggedRequest& logged, const Rig& rig) {
   const Request& request = logged.stamped.request;
+  if (const auto* rig_change = std::get_if<RigChange>(&request.command);
+      rig_change != nullptr && !logged.refused && !rig_change->description.empty()) {
+    add_logged_event(
+        {logged.stamped.received_frame,
+         fmt::format("Rig revision {}: {}", rig_change->revision, rig_change->description)});
+  }
   const auto* change = std::get_if<ServiceChange>(&request.command);
   if (change == nullptr || logged.refused) return;
   add_logged_event({logged.stamped.received_frame,

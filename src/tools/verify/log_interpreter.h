@@ -76,6 +76,7 @@ class LogInterpreter {
   /// Applies the rest of the log without releasing it. Call it after the last release.
   void apply_unreleased_entries() { apply_entries(log_.get_last_index()); }
 
+  [[nodiscard]] const Log& get_log() const { return log_; }
   [[nodiscard]] LogIndex get_release_index() const { return release_index_; }
   [[nodiscard]] const std::map<LogIndex, LoggedRequest>& get_requests() const { return requests_; }
   [[nodiscard]] const LoggedRequest* find_request(LogIndex index) const;

@@ -20,6 +20,11 @@ class ServiceSchedule {
       if (!interpreter.has_run(logged)) continue;
       const StampedRequest& stamped = logged.stamped;
       if (logged.is_timed()) latest_frame = std::min(latest_frame, stamped.assigned_frame);
+      if (const auto* rig_change = std::get_if<RigChange>(&stamped.request.command)) {
+        rig_change->absent_surfaces.visit_members([&](SurfaceId surface) {
+          changes_.emplace_front(stamped.received_frame, ServiceChange{surface, false});
+        });
+      }
       const auto* change = std::get_if<ServiceChange>(&stamped.request.command);
       if (change == nullptr) continue;
       if (const auto tick = presentation.find_release_tick(index))

@@ -30,6 +30,14 @@ const ClassifiedRecord* SurfaceChecker::check_tick(Records records, const Expect
     }
   }
   const ClassifiedRecord* presented = find_presented_record(records, expected.frame);
+  if (presented == nullptr && is_absent_) {
+    // The blank ticks before the removal remain defects.
+    if (fence_ && blank_.tick_count > 0) report_blank_interval(blank_.tick_count);
+    if (fence_ && blank_.tick_count > kMaxTakeoverBlankTicks) ++report_.ticks.dark_interval_count;
+    blank_ = {};
+    forget_fence();
+    return nullptr;
+  }
   if (presented == nullptr) {
     check_blank_tick(records, expected, stalled);
     return nullptr;
@@ -77,7 +85,7 @@ bool SurfaceChecker::finish_recording(std::int64_t all_blank_count) {
       has_started ? report_.ticks.shutdown_tick_count : report_.ticks.startup_tick_count;
   tick_count = std::max(tick_count, dark ? all_blank_count : blank_.tick_count);
   const std::string& name = rig_.surfaces[surface_.value].name;
-  if (!fence_ && report_.ticks.presented_count > 0) {
+  if (!fence_ && !is_absent_ && report_.ticks.presented_count > 0) {
     report_.warnings.push_back(name + " was never presented");
   } else if (fence_ && blank_.tick_count > max_shutdown_ticks) {
     report_.warnings.push_back(

@@ -25,6 +25,9 @@ class SurfaceChecker {
   /// record, or null. `stalled` means that a host stall may have delayed the records.
   const ClassifiedRecord* check_tick(Records records, const ExpectedFrame& expected, bool stalled,
                                      TickDefects& defects);
+  /// While it is set, the rig does not have the surface, so a blank tick is no defect. The caller
+  /// clears it once the surface has been presented again.
+  void set_absent(bool is_absent) { is_absent_ = is_absent; }
   /// Replaces `check_tick` for an output whose content no display could show.
   void check_fence(Records records, ShowFrame tick);
   /// The sink of the next presented record. Two sinks' epochs are unrelated.
@@ -74,6 +77,7 @@ class SurfaceChecker {
   /// The epoch and the sender of the last presented record.
   std::optional<Fence> fence_;
   bool fence_known_ = false;
+  bool is_absent_ = false;
   bool has_startup_ = true;
   bool has_shutdown_ = true;
   std::optional<ShowFrame> restart_tick_;

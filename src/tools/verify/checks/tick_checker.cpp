@@ -16,6 +16,7 @@ TickChecker::TickChecker(const VerifierInput& evidence, LogInterpreter& interpre
       stalls_(evidence.stalls),
       presentation_(evidence.rig.get_all_surfaces()),
       blackouts_(evidence.rig.frame_rate, interpreter, report),
+      absences_(evidence.rig, interpreter.get_log()),
       records_by_surface_(evidence.rig.surfaces.size()),
       all_defects_(evidence.rig.surfaces.size()),
       defects_outside_stalls_(evidence.rig.surfaces.size()) {
@@ -54,7 +55,13 @@ void TickChecker::check_tick(const ClosedTick& tick, std::int64_t dropped_count,
   track_rig_restart(tick);
   TickDefects defects;
   check_order(tick, dropped_count, defects);
+  const SurfaceSet absent = absences_.advance_to(tick.tick);
+  for (SurfaceId id; id.value < surfaces_.size(); ++id)
+    surfaces_[id.value].set_absent(absent.contains(id));
   const SurfaceSet presented = check_surfaces(tick, stalled, defects);
+  absences_.observe_presented(presented);
+  // An absent surface ends its gap on each tick that presents any other.
+  const SurfaceSet gapless = presented.empty() ? presented : presented | absent;
   presentation_.add_tick(tick, dropped_count, presented);
   all_blank_count_ = presented.empty() ? all_blank_count_ + 1 : 0;
   if (!presented.empty()) {
@@ -70,10 +77,10 @@ void TickChecker::check_tick(const ClosedTick& tick, std::int64_t dropped_count,
     for (const SurfaceId surface : presented.to_vector()) restarted_surfaces_->insert(surface);
   }
   const bool is_startup = restarted_surfaces_ == presented;
-  all_defects_.add_tick(defects, presented, is_startup);
+  all_defects_.add_tick(defects, gapless, is_startup);
   defects.late =
       defects.late && tick.lateness - stalls_.measure_overlap({start, tick.presented_at}) > period;
-  defects_outside_stalls_.add_tick(defects, presented, stalled || is_startup);
+  defects_outside_stalls_.add_tick(defects, gapless, stalled || is_startup);
   blackouts_.add_tick({tick.tick, presented.empty() || defects.late, stalled && !defects.late,
                        presentation_.is_muted_by_restart()});
 }

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "verify/checks/absence_tracker.h"
 #include "verify/checks/blackout_tracker.h"
 #include "verify/checks/pair_checker.h"
 #include "verify/checks/presentation_index.h"
@@ -60,6 +61,7 @@ class TickChecker {
   StallIndex stalls_;
   PresentationIndex presentation_;
   BlackoutTracker blackouts_;
+  AbsenceTracker absences_;
   std::vector<SurfaceChecker> surfaces_;
   std::optional<PairChecker> pairs_;
   std::vector<std::vector<const ClassifiedRecord*>> records_by_surface_;
