@@ -4,6 +4,7 @@
 #include "daemon/roles.h"
 #include "runtime/file_disk.h"
 #include "runtime/frame_log_writer.h"
+#include "runtime/scheduling.h"
 #include "sink/sink.h"
 #include "system/clock.h"
 
@@ -59,9 +60,12 @@ void run_sink(const ClusterConfig& config, const NodeConfig& node, EventLoop& lo
   if (!std::exchange(needs_stored_log, false) && disk.read_marker())
     disk.set_read_timeout(kLogReadTimeout);
   const auto start_time = read_monotonic_clock();
+  // The start takes over a tick of CPU time, during which this host's players feed the partner.
+  if (config.rig.has_sink_pairs()) set_thread_priority(Priority::kNormal);
   FrameLogWriter frame_log(node.data_directory, config.frame_log_budget_bytes);
   SlewedTimeRecorder recorder(frame_log);
   Sink sink(loop.get_context(), disk, recorder);
+  set_thread_priority(Priority::kSink);
 
   ControlHub hub(config.rig, node.id, {.on_input = loop.make_waker()});
   const HttpServer http(hub, make_http_options(config, node));
