@@ -16,6 +16,10 @@ class AbsenceTracker {
   /// `tick` must not decrease from call to call.
   [[nodiscard]] SurfaceSet advance_to(ShowFrame tick);
   void observe_presented(const SurfaceSet& presented) { joining_ = joining_ - presented; }
+  /// Those that have been admitted, but not presented since.
+  [[nodiscard]] SurfaceSet get_waiting_surfaces() const {
+    return (joining_ - absent_) & all_surfaces_;
+  }
 
  private:
   SurfaceSet all_surfaces_;

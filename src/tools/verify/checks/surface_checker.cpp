@@ -34,6 +34,8 @@ const ClassifiedRecord* SurfaceChecker::check_tick(Records records, const Expect
     // The blank ticks before the removal remain defects.
     if (fence_ && blank_.tick_count > 0) report_blank_interval(blank_.tick_count);
     if (fence_ && blank_.tick_count > kMaxTakeoverBlankTicks) ++report_.ticks.dark_interval_count;
+    // The sink must still present a good record.
+    check_blank_tick(records, expected, stalled);
     blank_ = {};
     forget_fence();
     return nullptr;

@@ -147,6 +147,10 @@ void TickChecker::finish_recording(LogIndex release_index) {
   interpreter_.apply_unreleased_entries();
   blackouts_.finish_recording();
   if (pairs_) pairs_->finish_recording(interpreter_);
+  absences_.get_waiting_surfaces().visit_members([&](SurfaceId surface) {
+    report_.warnings.push_back(evidence_.rig.surfaces[surface.value].name +
+                               " was not presented after `rig apply` admitted it");
+  });
   const SurfaceSet dark_surfaces = finish_surfaces();
   report_.ticks.defects = all_defects_.get_counts(dark_surfaces);
   report_.ticks.defects_outside_stalls = defects_outside_stalls_.get_counts(dark_surfaces);
