@@ -249,6 +249,9 @@ struct ReleaseRequest {
   /// Every member of their pair finds them dark.
   SurfaceSet dark_surfaces;
 
+  /// The ids that the leader's requests may address. 0 until the rig has been changed.
+  std::size_t required_surface_count = 0;
+
   bool operator==(const ReleaseRequest&) const = default;
 };
 

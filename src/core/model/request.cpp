@@ -67,9 +67,11 @@ Result<> validate_command(const ServiceChange& change, const Rig& rig) {
   return make_error("{} is not in the rig; add it with `cuelock rig apply`", surface.name);
 }
 
-Result<> validate_command(const RigChange& change, const Rig& /*rig*/) {
+Result<> validate_command(const RigChange& change, const Rig& rig) {
   return validate_ranges(
              {{"rig_revision", change.revision, INT32_MAX},
+              {"required_surface_count", static_cast<std::int64_t>(change.required_surface_count),
+               std::ssize(rig.surfaces)},
               {"surface_count", static_cast<std::int64_t>(change.surface_count), kMaxSurfaceCount}})
       .and_then([&] {
         return validate_lengths({{"description", change.description, 0, kMaxRigDescriptionBytes}});
@@ -180,8 +182,9 @@ std::uint64_t compute_expanded_fingerprint(const Request& request) {
           [&](const Cancel& cancel) { hash = hash_bytes(cancel.target_request_id, hash); },
           [&](const MediaSwitch& media) { hash = hash_integers(hash, media.version.value); },
           [&](const RigChange& change) {
-            hash = hash_integers(hash_bytes(change.absent_surfaces.get_bitmap(), hash),
-                                 change.revision, change.surface_count);
+            hash =
+                hash_integers(hash_bytes(change.absent_surfaces.get_bitmap(), hash),
+                              change.revision, change.surface_count, change.required_surface_count);
           },
           [&](const ServiceChange& change) {
             hash = hash_integers(hash, change.surface.value, change.in_service);

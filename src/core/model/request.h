@@ -83,8 +83,10 @@ struct RigChange {
   /// They are out of service, whatever an operator requests. A surface that a later change omits
   /// here returns to service when it is presented.
   SurfaceSet absent_surfaces;
-  /// For the report. Empty for the entry that completes a change.
+  /// For the report. Empty for all but the first entry of a change.
   std::string description;
+  /// Later entries may address the ids below this, so a voter whose Rig has fewer must stop.
+  std::size_t required_surface_count = 0;
   bool operator==(const RigChange&) const = default;
 };
 

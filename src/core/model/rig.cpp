@@ -102,6 +102,12 @@ SurfaceSet Rig::get_initial_surfaces() const {
   return SurfaceSet::make_prefix(std::ranges::count(surfaces, false, &Surface::is_added));
 }
 
+void Rig::require_surface_count(std::size_t count) const {
+  if (count <= surfaces.size()) return;
+  throw OutdatedRigError(
+      fmt::format("cluster.toml has {} surfaces, but the cluster has {}", surfaces.size(), count));
+}
+
 Rig Rig::revert_names() const {
   Rig original = *this;
   for (Surface& surface : original.surfaces) surface.name = surface.get_original_name();

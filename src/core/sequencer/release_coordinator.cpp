@@ -127,6 +127,7 @@ void ReleaseCoordinator::poll(LogIndex commit_index, VoterSet healthy_voters,
   request_.decided_index = state.decided_index;
   request_.out_of_service = state.out_of_service;
   request_.healthy_voters = healthy_voters;
+  request_.required_surface_count = required_surface_count_;
   if (is_clock_behind_log()) request_.logged_frame = state.minimum_frame;
   send_requests(evidence);
 }

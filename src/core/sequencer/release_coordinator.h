@@ -77,6 +77,8 @@ class ReleaseCoordinator {
   SinkReportTable reports_{context_};
   /// The state of the current round, in the form in which the sink receives it.
   ReleaseRequest request_;
+  std::size_t required_surface_count_ =
+      context_.rig.revision == 0 ? 0 : context_.rig.get_addressable_surfaces().to_vector().size();
   LogIndex release_index_;
   /// No sink has been permitted to release a higher index.
   LogIndex offered_index_ = store_.get_log().get_last_index();

@@ -259,7 +259,9 @@ void VoterStateMachine::apply_untimed(Request& request) {
   previous[position_.index] = state_.out_of_service;
   const auto* change = std::get_if<ServiceChange>(&request.command);
   if (change == nullptr) {
-    apply_rig_change(state_, std::get<RigChange>(request.command));
+    const auto& rig_change = std::get<RigChange>(request.command);
+    context_.rig.require_surface_count(rig_change.required_surface_count);
+    apply_rig_change(state_, rig_change);
   } else if (change->in_service) {
     if (state_.absent_surfaces.contains(change->surface)) return;
     state_.joining_surfaces.erase(change->surface);

@@ -10,6 +10,7 @@ ReleaseArbiter::ReleaseArbiter(NodeContext& context, SinkLog& log, ReferenceCloc
 }
 
 void ReleaseArbiter::receive_request(NodeId sender, const ReleaseRequest& request) {
+  context_.rig.require_surface_count(request.required_surface_count);
   const auto previous_request = leader_link_.get_request();
   leader_link_.receive_request(sender, request);
   log_.limit = leader_link_.get_request().limit;

@@ -72,7 +72,7 @@ CUELOCK_SCHEMA(SinkObservation, silent_sinks, sent_at)
 CUELOCK_SCHEMA(Round, term, counter)
 CUELOCK_SCHEMA(ReleaseRequest, leader, round, sink_incarnation, reschedule_index, limit,
                decided_index, out_of_service, healthy_voters, sequence, logged_frame, sink_index,
-               sink_round, sealed_round, dark_surfaces)
+               sink_round, sealed_round, dark_surfaces, required_surface_count)
 CUELOCK_SCHEMA(SinkLoad, cutoff_advance, is_congested)
 CUELOCK_SCHEMA(ReleaseReport, round, sink_incarnation, clock_era, presenting, release, outcome,
                dark_surfaces, is_release_unknown, sequence, presented_time, presented_release,

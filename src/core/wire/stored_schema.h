@@ -38,7 +38,8 @@ CUELOCK_SCHEMA(SurfaceGroup, name, surfaces, surface_names)
 CUELOCK_SCHEMA(ConsoleGroup, name, consoles)
 CUELOCK_SCHEMA(Show, name, lists, surface_groups, console_groups, asset_name_hashes)
 CUELOCK_SCHEMA(ShowPart, load_id, part_index, is_last, fragment)
-CUELOCK_SCHEMA(RigChange, revision, surface_count, absent_surfaces, description)
+CUELOCK_SCHEMA(RigChange, revision, surface_count, absent_surfaces, description,
+               required_surface_count)
 CUELOCK_SCHEMA(GroupReference, action_index, group_names, other_surfaces)
 
 CUELOCK_CUSTOM_SCHEMA(Request) {

@@ -230,6 +230,8 @@ RigChange read_rig_change(FieldReader& reader) {
     ++change.surface_count;
   }
   change.description = reader.read_optional<std::string_view>("description").value_or("");
+  change.required_surface_count =
+      reader.read_optional<std::int64_t>("required_surface_count").value_or(0);
   return change;
 }
 

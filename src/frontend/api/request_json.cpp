@@ -96,6 +96,7 @@ boost::json::object encode_request(const Request& request, const Rig& rig) {
             json["rig_revision"] = change.revision;
             json["present_surfaces"] = flags;
             json["description"] = change.description;
+            json["required_surface_count"] = change.required_surface_count;
           },
           [&](const ServiceChange& change) {
             json["surface"] = rig.surfaces.at(change.surface.value).name;

@@ -10,6 +10,7 @@
 
 #include <csignal>
 
+#include "config/rig_layout.h"
 #include "daemon/event_loop.h"
 #include "daemon/roles.h"
 #include "maintenance/maintenance_client.h"
@@ -178,6 +179,36 @@ Result<StopReason> run_assigned_nodes(ClusterConfig& config, const NodeConfig& e
   return StopReason::kSignal;
 }
 
+/// Installs the layout of the first voter that has more surfaces than `config`.
+Result<StopReason> update_layout(const ClusterConfig& config, const OutdatedRigError& error) {
+  set_thread_priority(Priority::kNormal);
+  for (const NodeId voter : config.rig.list_nodes(Role::kVoter)) {
+    const auto client = MaintenanceClient::create_for_node(config, voter);
+    const auto state = client.get_layout();
+    if (!state) continue;
+    const auto changed = preview_layout(config, state->installed_layout);
+    if (!changed || changed->rig.surfaces.size() <= config.rig.surfaces.size()) continue;
+    return install_layout(config.directory, state->installed_layout).map([&] {
+      spdlog::warn("{}; restarting with rig_revision {} from {}", error.what(),
+                   changed->rig.revision, client.get_name());
+      return StopReason::kRestartRequest;
+    });
+  }
+  return make_error("{}, and no voter supplies them; start another voter, then this node",
+                    error.what());
+}
+
+Result<StopReason> run_with_current_layout(ClusterConfig& config, const NodeConfig& endpoint,
+                                           const TerminationSignal& termination) {
+  const auto cores = list_allowed_cores();
+  try {
+    return run_assigned_nodes(config, endpoint, termination);
+  } catch (const OutdatedRigError& error) {
+    set_thread_cores(cores);
+    return update_layout(config, error);
+  }
+}
+
 }  // namespace
 
 Result<StopReason> run_endpoint(ClusterConfig config, const NodeConfig& endpoint) {
@@ -191,7 +222,7 @@ Result<StopReason> run_endpoint(ClusterConfig config, const NodeConfig& endpoint
   start_logger(config, endpoint);
   // The caller prints the error too, but `cuelock logs` has only the logger's lines.
   try {
-    auto reason = run_assigned_nodes(config, endpoint, termination);
+    auto reason = run_with_current_layout(config, endpoint, termination);
     if (!reason) spdlog::error("exiting: {}", reason.error().message);
     return reason;
   } catch (const std::exception& error) {

@@ -78,7 +78,8 @@ class RigApplier {
         .and_then([&] { return install_target(); })
         .and_then([&] { return restart_outdated(target_, list_core_endpoints()); })
         .and_then([&] { return update_show(); })
-        .and_then([&] { return log_change(target_.rig.get_surfaces(SurfaceState::kRemoved), {}); })
+        .and_then(
+            [&] { return log_change(target_, target_.rig.get_surfaces(SurfaceState::kRemoved)); })
         .and_then([&] { return finish_other_endpoints(); });
   }
 
@@ -90,23 +91,38 @@ class RigApplier {
     return endpoints;
   }
 
-  [[nodiscard]] Result<> log_change(const SurfaceSet& absent, std::string description) const {
+  /// `installed` is the layout that the voters must have. Otherwise this entry would undo the
+  /// entries of the command that has replaced it.
+  [[nodiscard]] Result<> log_change(const ClusterConfig& installed, const SurfaceSet& absent,
+                                    std::string description = {}) const {
+    const auto current = fetch_running_config(installed);
+    if (!current) return tl::unexpected(current.error());
+    if (format_layout(*current) != format_layout(installed))
+      return make_error("another `rig apply` has installed revision {}", current->rig.revision);
+    // Before the staging has ended, a voter or a sink may lack the pending ids.
+    const auto required_count = &installed == &running_
+                                    ? running_.rig.get_addressable_surfaces().to_vector().size()
+                                    : target_.rig.surfaces.size();
     const Request request{.request_id = generate_request_id(),
                           .console = "rig",
                           .command = RigChange{target_.rig.revision, target_.rig.surfaces.size(),
-                                               absent, std::move(description)}};
+                                               absent, std::move(description), required_count}};
     const auto reply = ClusterClient(target_).submit_request(request, kRigChangeTimeout);
     if (is_acknowledged(reply)) return {};
     return make_error("the change was not logged: {}",
                       reply ? format_reply(*reply, target_.rig) : reply.error().message);
   }
 
-  [[nodiscard]] Result<> begin_change() const {
-    if (diff_.differences.empty()) return {};
+  /// Those that leave, arrive, move or remain removed.
+  [[nodiscard]] SurfaceSet get_absent_surfaces() const {
     const SurfaceSet unchanged = running_.rig.get_surfaces(SurfaceState::kPresent) &
                                  target_.rig.get_surfaces(SurfaceState::kPresent);
-    return log_change((target_.rig.get_all_surfaces() - unchanged) | diff_.moved_surfaces,
-                      summarize_differences(diff_.differences));
+    return (target_.rig.get_all_surfaces() - unchanged) | diff_.moved_surfaces;
+  }
+
+  [[nodiscard]] Result<> begin_change() const {
+    if (diff_.differences.empty()) return {};
+    return log_change(running_, get_absent_surfaces(), summarize_differences(diff_.differences));
   }
 
   /// The voters come first and in order, so of two concurrent changes at most one passes them all.
@@ -127,7 +143,9 @@ class RigApplier {
     for (const NodeConfig& spare : running_.spares) endpoints.push_back(spare.id);
     return install_on_core(staged_, true).and_then([&] {
       states_.merge(fetch_layout_states(staged_, endpoints, format_layout(staged_)));
-      return restart_outdated(staged_, endpoints);
+      return restart_outdated(staged_, endpoints).and_then([&] {
+        return log_change(staged_, get_absent_surfaces());
+      });
     });
   }
 

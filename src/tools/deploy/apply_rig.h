@@ -10,7 +10,7 @@ namespace cuelock {
 ///
 /// 1. A RigChange takes every surface that leaves, arrives or moves out of service.
 /// 2. If surfaces are added, the voters and the sinks restart with them as pending. From then on,
-///    each of them can process every id.
+///    each of them can process every id, and a second RigChange says so.
 /// 3. Every host installs the layout, and the voters and the sinks restart with it.
 /// 4. The show is loaded again if its groups or the meaning of "all" have changed.
 /// 5. A RigChange admits the surfaces that arrive, and the players that depend on the change

@@ -268,6 +268,54 @@ def test_players_move_and_the_rig_gets_a_second_network(cluster_directory):
             assert re.fullmatch("b*p+", verdicts), f"{surface}: {verdicts}"
 
 
+def test_nodes_with_an_earlier_layout_fetch_the_current_one(cluster_directory):
+    with start_show(cluster_directory, voter_count=3, sink_count=2) as show:
+        cluster = show.cluster
+        earlier_layout = (cluster.directory / "cluster.toml").read_text()
+        run_rig(cluster, "apply", add_surface(export_rig(cluster)))
+        for name in ("apron-a", "apron-b"):
+            cluster._node_directories[name] = cluster.directory
+            show.start_nodes([name])
+        names = [*cluster.surfaces, "apron"]
+        wait_for_surfaces(cluster, names)
+        show.acknowledge_play_cue(["apron"])
+
+        for name in ("voter-1", "sink-1"):
+            show.end_nodes([name])
+            path = cluster.copy_cluster_directory([name]) / "cluster.toml"
+            path.unlink()
+            path.write_text(earlier_layout)
+            show.start_nodes([name])
+            wait_until(lambda: "apron" in path.read_text(), f"the current layout on {name}")
+            cluster.wait_for_status(lambda status: status["redundant"], "redundancy", name)
+        wait_for_surfaces(cluster, names)
+        show.wait_past_frame(show.acknowledge_play_cue(names)["assigned_frame"])
+        stop_and_verify(show)
+
+
+def test_overtaken_apply_logs_nothing_more(cluster_directory):
+    with start_show(cluster_directory, voter_count=3) as show:
+        cluster = show.cluster
+        text = export_rig(cluster)
+        path = cluster.directory.parent / "overtaken.toml"
+        path.write_text(remove_surface(text, "surface-1"))
+        command = [BINARY, "rig", "apply", path, "--cluster", cluster.directory]
+        with subprocess.Popen(
+            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        ) as process:
+            assert any(line.startswith("Restarted") for line in process.stdout)
+            process.send_signal(signal.SIGSTOP)
+            try:
+                # It installs revision 2, but the first command holds the restart lock.
+                run_rig(cluster, "apply", text, expected_status=1)
+            finally:
+                process.send_signal(signal.SIGCONT)
+            assert "another `rig apply` has installed revision 2" in process.stdout.read()
+        assert process.returncode == 1
+        run_rig(cluster, "apply", text)
+        wait_for_surfaces(cluster, cluster.surfaces)
+
+
 def test_cluster_of_the_first_release_gains_a_surface(cluster_directory, monkeypatch):
     directory, path = cluster_directory, cluster_directory.parent / "rig.toml"
     monkeypatch.setenv("CUELOCK_CLUSTER", str(directory))
