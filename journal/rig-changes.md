@@ -39,6 +39,20 @@ Only the last was built, so the others have no numbers.
   that would have listed the old surfaces. It now compares with the initial ones.
 - `rig diff` first read the status with the target's table, which the reader refused for its length. It now places surfaces by name.
 
+## Review
+
+- A voter that was restored with the file from before an addition exited with `vector::_M_range_check` while it replayed its log. An
+  addition now logs a second `RigChange` after the staging, with `required_surface_count`. The first entry cannot serve: it precedes the
+  staging. A sink may skip entries, so it reads the count from each `ReleaseRequest`. Both fetch the layout from a voter and restart. A
+  question to the voters at each start was rejected, because it delays every restart and has no answer in a cold start.
+- A command whose layout another had replaced still logged its last entry, and reported success. It now compares the voters' layout
+  before each entry. The restart lock cannot cover a whole command, because the sinks that hold it restart.
+- The test with the second network had a blank tick in 57 of 60 runs on one core. A starting sink read and replayed its preallocated
+  segment at real-time priority, for about 20 ms, and the players on that core missed a tick of the partner. A paired sink now starts at
+  normal priority. The first guess, the ring of the frame log, did not appear in the profile.
+- The verifier's exemption hid a good record that the sink rejected, and an admitted surface that never got a picture. Both are reported
+  now. It remains for a surface whose player moves, although the other player may keep its picture.
+
 ## Not built
 
 - Another number of sinks, and new addresses of voters and sinks. One sink and a pair run different protocols, so no node may keep the

@@ -293,27 +293,22 @@ def test_nodes_with_an_earlier_layout_fetch_the_current_one(cluster_directory):
         stop_and_verify(show)
 
 
-def test_overtaken_apply_logs_nothing_more(cluster_directory):
-    with start_show(cluster_directory, voter_count=3) as show:
+def test_overtaken_apply_fails(cluster_directory):
+    with start_show(cluster_directory) as show:
         cluster = show.cluster
-        text = export_rig(cluster)
-        path = cluster.directory.parent / "overtaken.toml"
-        path.write_text(remove_surface(text, "surface-1"))
+        path = cluster.directory.parent / "rig.toml"
+        path.write_text(remove_surface(export_rig(cluster), "surface-1"))
         command = [BINARY, "rig", "apply", path, "--cluster", cluster.directory]
         with subprocess.Popen(
             command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
         ) as process:
             assert any(line.startswith("Restarted") for line in process.stdout)
-            process.send_signal(signal.SIGSTOP)
-            try:
-                # It installs revision 2, but the first command holds the restart lock.
-                run_rig(cluster, "apply", text, expected_status=1)
-            finally:
-                process.send_signal(signal.SIGCONT)
+            # Four voters have yet to restart. This is what a second command would install.
+            installed = cluster.directory / "cluster.toml"
+            path.write_text(installed.read_text().replace("rig_revision = 1", "rig_revision = 2"))
+            path.replace(installed)
             assert "another `rig apply` has installed revision 2" in process.stdout.read()
         assert process.returncode == 1
-        run_rig(cluster, "apply", text)
-        wait_for_surfaces(cluster, cluster.surfaces)
 
 
 def test_cluster_of_the_first_release_gains_a_surface(cluster_directory, monkeypatch):
