@@ -43,7 +43,8 @@ Only the last was built, so the others have no numbers.
 
 - A voter that was restored with the file from before an addition exited with `vector::_M_range_check` while it replayed its log. An
   addition now logs a second `RigChange` after the staging, with `required_surface_count`. The first entry cannot serve: it precedes the
-  staging. A sink may skip entries, so it reads the count from each `ReleaseRequest`. Both fetch the layout from a voter and restart. A
+  staging. A sink may skip entries, so it reads the count from each `ReleaseRequest`. Both fetch the layout from a voter and restart. That
+  alone failed: the partner's `OutputReport` reached the sink first. So every failed bounds check now leads to the same question. A
   question to the voters at each start was rejected, because it delays every restart and has no answer in a cold start.
 - A command whose layout another had replaced still logged its last entry, and reported success. It now compares the voters' layout
   before each entry. The restart lock cannot cover a whole command, because the sinks that hold it restart.

@@ -1,5 +1,7 @@
 #include "model/rig.h"
 
+#include <stdexcept>
+
 namespace cuelock {
 namespace {
 
@@ -104,7 +106,7 @@ SurfaceSet Rig::get_initial_surfaces() const {
 
 void Rig::require_surface_count(std::size_t count) const {
   if (count <= surfaces.size()) return;
-  throw OutdatedRigError(
+  throw std::out_of_range(
       fmt::format("cluster.toml has {} surfaces, but the cluster has {}", surfaces.size(), count));
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -62,12 +61,6 @@ struct Surface {
 struct Asset {
   std::string name;
   std::int64_t frame_count = 0;
-};
-
-/// The cluster uses surface ids that this node's Rig lacks. It would overrun its tables and omit
-/// those surfaces from "all".
-struct OutdatedRigError : std::runtime_error {
-  using std::runtime_error::runtime_error;
 };
 
 /// What every node knows about the cluster before it starts. Both logs store node ids: the voters,
@@ -182,7 +175,8 @@ struct Rig {
   [[nodiscard]] bool is_absent(NodeId node) const {
     return is_player(node) && surfaces[get_surface(node).value].state != SurfaceState::kPresent;
   }
-  /// Throws OutdatedRigError if there are fewer than `count` ids.
+  /// Throws std::out_of_range if there are fewer than `count` ids. The node would otherwise overrun
+  /// its tables and omit surfaces from "all".
   void require_surface_count(std::size_t count) const;
   /// This rig with the original name of each surface.
   [[nodiscard]] Rig revert_names() const;

@@ -165,7 +165,8 @@ void LogProjector::add_cue(const std::vector<Action>& actions) {
       shared_actions += packed;
     } else {
       surfaces = surfaces | action.surfaces;
-      action.surfaces.visit_members([&](SurfaceId surface) {
+      // A node with an earlier layout may lack an id.
+      (action.surfaces & all_surfaces_).visit_members([&](SurfaceId surface) {
         max_extra_bytes_ = std::max(max_extra_bytes_, extra_bytes_[surface.value] += packed.size());
       });
     }

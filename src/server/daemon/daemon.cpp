@@ -180,32 +180,33 @@ Result<StopReason> run_assigned_nodes(ClusterConfig& config, const NodeConfig& e
 }
 
 /// Installs the layout of the first voter that has more surfaces than `config`.
-Result<StopReason> update_layout(const ClusterConfig& config, const OutdatedRigError& error) {
-  set_thread_priority(Priority::kNormal);
+Result<> update_layout(const ClusterConfig& config) {
   for (const NodeId voter : config.rig.list_nodes(Role::kVoter)) {
-    const auto client = MaintenanceClient::create_for_node(config, voter);
-    const auto state = client.get_layout();
+    const auto state = MaintenanceClient::create_for_node(config, voter).get_layout();
     if (!state) continue;
     const auto changed = preview_layout(config, state->installed_layout);
-    if (!changed || changed->rig.surfaces.size() <= config.rig.surfaces.size()) continue;
-    return install_layout(config.directory, state->installed_layout).map([&] {
-      spdlog::warn("{}; restarting with rig_revision {} from {}", error.what(),
-                   changed->rig.revision, client.get_name());
-      return StopReason::kRestartRequest;
-    });
+    if (changed && changed->rig.surfaces.size() > config.rig.surfaces.size())
+      return install_layout(config.directory, state->installed_layout);
   }
-  return make_error("{}, and no voter supplies them; start another voter, then this node",
-                    error.what());
+  return make_error("no running voter has a layout with more surfaces");
 }
 
+/// With a cluster.toml from before `rig apply` added a surface, Rig::require_surface_count or an
+/// earlier lookup of an added id throws.
 Result<StopReason> run_with_current_layout(ClusterConfig& config, const NodeConfig& endpoint,
                                            const TerminationSignal& termination) {
   const auto cores = list_allowed_cores();
   try {
     return run_assigned_nodes(config, endpoint, termination);
-  } catch (const OutdatedRigError& error) {
+  } catch (const std::out_of_range& error) {
+    set_thread_priority(Priority::kNormal);
     set_thread_cores(cores);
-    return update_layout(config, error);
+    if (const auto result = update_layout(config); !result) {
+      spdlog::warn("cluster.toml was not updated: {}", result.error().message);
+      throw;
+    }
+    spdlog::warn("cluster.toml lacked a surface; restarting with the layout of a voter");
+    return StopReason::kRestartRequest;
   }
 }
 

@@ -60,6 +60,15 @@ RC_GTEST_PROP(Projection, KeepsEachCuesFrameAndOwnActionsThroughAPartner, ()) {
   }
 }
 
+TEST(Projection, IgnoresASurfaceThatTheRigLacks) {
+  const Cue cue{{{.type = ActionType::kStop, .surfaces = {kSurface, SurfaceId(511)}}}};
+  Log log;
+  log.append_entry(encode_entry(
+      Term(1), StampedRequest{.request = {.command = cue}, .assigned_frame = ShowFrame(1)}));
+  EXPECT_EQ(project_log(log).get_entry(LogIndex(1)).payload.get_view(),
+            project_actions(cue.actions, kSurface));
+}
+
 TEST(Projection, KeepsWhatTheTimelineReadsAndOmitsTheShow) {
   auto followed = make_stamped_cue("seek", 10);
   followed.affects_follows = true;
