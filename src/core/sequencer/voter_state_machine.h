@@ -110,12 +110,12 @@ struct VoterState {
 
   CUELOCK_STATE_FIELDS(undecided, decided_index, last_decision_index, release_index,
                        unconfirmed_cancels, minimum_frame, schedule, levels, out_of_service,
-                       previous_out_of_service, disabled_by_operator, epochs, media_switches, shows,
-                       show_load_frame, decided_transport, transport, console_filter,
-                       broadcast_filter, refused_gos, last_go, last_go_index, ambiguous_gos,
-                       scope_end_frames, performance_scope, last_performance_command_index,
-                       last_chase_input_index, last_playback_frame, last_panic_frame, stamped_panic,
-                       stamped_panic_index, hosts, sink_rounds)
+                       previous_out_of_service, disabled_by_operator, absent_surfaces,
+                       joining_surfaces, epochs, media_switches, shows, show_load_frame,
+                       decided_transport, transport, console_filter, broadcast_filter, refused_gos,
+                       last_go, last_go_index, ambiguous_gos, scope_end_frames, performance_scope,
+                       last_performance_command_index, last_chase_input_index, last_playback_frame,
+                       last_panic_frame, stamped_panic, stamped_panic_index, hosts, sink_rounds)
 };
 
 /// Keeps a VoterState and a RequestTable equal to a function of the log. Every voter has one,
