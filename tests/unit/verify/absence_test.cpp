@@ -7,7 +7,10 @@ using testing::ElementsAre;
 
 class AbsenceChecks : public VerifierFixture {
  protected:
-  AbsenceChecks() { rig.revision = 1; }
+  AbsenceChecks() {
+    rig.revision = 1;
+    history = {};
+  }
 
   void append_rig_change(int frame, SurfaceSet absent_surfaces) {
     operations.emplace_back(
