@@ -99,7 +99,8 @@ def test_backup_restores_the_same_and_a_new_cluster(cluster, tmp_path):
 def test_shutdown_waits_for_the_end_of_the_performance(cluster, tmp_path):
     with start_cuelock(tmp_path, "up", cluster.directory) as process:
         cluster.wait_for_redundancy()
-        cluster.run_command("go")
+        reply = json.loads(cluster.run_command("go", "--json").stdout)
+        cluster.wait_for_frame(reply["assigned_frame"] + 3)
         result = cluster.run_command("shutdown", "--all", expected_status=1)
         assert "performance 1 is running" in result.stderr
         cluster.run_command("performance", "end")
