@@ -147,3 +147,16 @@ No fault darkened a pair, and no run had a split, rewound, skipped or wrong tick
 A plain stream was only 47% on time, against 96% on the first set, whose voters fed the players and had four cores. I did not separate the two causes.
 With 40 µs a packet and noise (30 stalls a second on voters and sinks, 10 on players; 3 seeds of 4 s), the simulator has 64 and 75% on time with 4 and 6 sinks feeding the players, and 71 and 78% with the voters feeding them.
 Without noise a stream is 100% on time there, but its release takes 15 ms at the median, which leaves little for a stall. That setting, not 20 µs, is the one to tune in.
+
+## Who feeds the players at 48 surfaces
+
+The question: is the stream late on separate machines because the sinks feed the players? 58 two-core machines at MTU 1500, two pairs, two players per host, alternating runs of 8 s at 200 cues/s and of 25 bursts of 200.
+The other build has `get_pair_count() > 3` in `is_fed_by_sinks`. A first set of six runs is lost: I gave its machines back before I had read more than the last result, which was 81% for the stream and 64% for bursts with the voters feeding.
+
+| Feeder | Worst voter's or sink's steal, % | Stream on time, % | Its defective ticks | Its worst cue, ms | Its exclusions | Bursts on time, % | Their defective ticks | Their worst cue, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Sinks | 15, 5, 2 | 42, 58, 58 | 12, 1, 1 | 336, 227, 213 | 58, 59, 50 | 50, 35, 52 | 4, 1, 0 | 174, 133, 132 |
+| Voters | 5, 3, 17 | 77, 76, 73 | 14, 11, 10 | 142, 150, 150 | 50, 46, 52 | 67, 79, 76 | 1, 0, 0 | 91, 96, 92 |
+
+Partly, yes. The voters' feed is clearly more punctual, but had 36 defective ticks against 19, which rank first. The sinks remain the feeders; the blank ticks with the voters' feed are not diagnosed.
+**Either way there are six exclusions a second, even with little steal time.** The busiest sink handled 17,000 to 20,000 packets a second, close to these hosts' limit. I do not know which rule of `SinkMonitor` fired.
