@@ -14,3 +14,8 @@
 A voter notes the levels as soon as it hears of an era, before it applies the entries that came with that message.
 
 **Tests.** `FaderRestartTest.MovesDuringAPowerLossKeepTheirOrderDespiteTheWallClocks` and `...MoveOfAVoterThatGetsTheTimeLateReplacesNoLaterLevel`, both seen to fail without the fix.
+
+**Open.** The second fix has a cost, which a review found. A voter that is cut off from before the last tick until the new era has started lacks the levels that were logged after that tick.
+It dates a move from the outage before them, and the move is lost. Before the fix, the voter had usually applied those entries when it got the time.
+Both faults have one cause: the log of a rig with one sink does not say where an era starts, so a level up to 300 ms after that time may belong to either era. A fix would log the start.
+`FaderRestartTest.MoveOfAnIsolatedVoterReplacesALevelThatWasLoggedAfterTheLastTick` is the expected failure.

@@ -1,5 +1,7 @@
 // Fader moves under faults, and the state that a start of a performance resets.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/show_scenario.h"
 
 namespace cuelock::sim {
@@ -192,6 +194,25 @@ TEST_F(FaderRestartTest, MoveReplacesALevelThatWasLoggedAfterTheLastTick) {
       expect_final_level(level);
     }
   }
+}
+
+TEST_F(FaderRestartTest, MoveOfAnIsolatedVoterReplacesALevelThatWasLoggedAfterTheLastTick) {
+  static constexpr auto kJournalPath = "journal/bugs/outage-reorders-fader-moves.md";
+  const auto leader = get_leader();
+  isolate_nodes({follower_}, 1600ms);
+  kill_nodes({sink_});
+  advance_time(200ms);
+  move_fader(leader, 1);
+  advance_time(20ms);
+  restart_voters_only();
+  cluster_->submit_level(follower_, make_level(2));
+  end_outage();
+  advance_time(2s + kRecoveryTimeout);
+  ASSERT_THAT(compute_playback().opacities[0], testing::AnyOf(1, 2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(compute_playback().opacities[0], 2) << kJournalPath,
+                          kJournalPath);
+  move_fader(follower_, 3);
+  expect_final_level(3);
 }
 
 TEST_F(FaderRestartTest, StoredMoveDoesNotReturnAfterASecondRestart) {
