@@ -32,6 +32,11 @@ def wait_for_exclusion(cluster, sink):
     cluster.wait_for_status(lambda status: not status["sinks"][index]["member"], "the exclusion")
 
 
+def wait_until_unreachable(cluster, sink):
+    index = cluster.sinks.index(sink)
+    cluster.wait_for_status(lambda status: not status["sinks"][index]["reachable"], "the timeout")
+
+
 def assert_each_sink_was_readmitted(show):
     """Also requires that the displays showed each sink, and that `verify --strict` passes."""
     directory, sinks = show.cluster.directory, set(show.cluster.sinks)
@@ -67,11 +72,19 @@ def test_either_sink_fails_and_returns(pair_show, inject_fault):
 @pytest.mark.parametrize("sink", ["sink", "sink-1"])
 def test_partner_continues_without_voters(pair_show, sink):
     show, cluster = pair_show, pair_show.cluster
-    last_frame = show.schedule_cues(1)
+    last_frame = show.schedule_cues(2)
     with faults.kill_nodes(show, cluster.voters):
         time.sleep(VOTER_LOSS_LEAD_S)
         with show.observe_partner(sink), faults.kill_nodes(show, [sink]):
             show.record.max_takeover_blank_ticks = 2
+            state = cluster.wait_for_standby(cluster.surfaces[0])
+            with faults.kill_nodes(show, [state["on_air"]]):
+                # Until then the status can have the dead sink's epochs, which are not comparable.
+                wait_until_unreachable(cluster, sink)
+                cluster.wait_for_surface(
+                    state["name"], lambda row: row["on_air"] == state["standby"], "a takeover"
+                )
+                show.wait_past_frame(cluster.get_status()["show_frame"])
             faults.force_takeovers(show, cluster.surfaces[:1])
             for verb in ["mute", "restore"]:
                 record_command(show, show.get_partner(sink), verb)
