@@ -1,6 +1,6 @@
 # Leads that are not confirmed
 
-Each was seen rarely or only read, and has no test. Confirmed bugs are in the README's known issues.
+Each was seen rarely or only read, and has no test. Confirmed bugs are in the [known issues](../../docs/known-issues.md).
 
 | Lead | State |
 | --- | --- |
