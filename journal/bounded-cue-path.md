@@ -83,7 +83,7 @@ On loopback at 1,400 cues/s the acknowledgement's p50 rose from 5.4 to 6.2 ms to
 
 ## Separate machines
 
-The questions: does the brief's load stay on time without a blank on one virtual machine per node, and what is the bottleneck there now?
+The questions: does the load of an arena show stay on time without a blank on one virtual machine per node, and what is the bottleneck there now?
 
 103 two-core machines at MTU 1500. **This set was about twice as slow as the supported network,** and failed `preflight --load` in every run: the round trip was 3 to 5 ms, and the sink measured 30 to 50 µs per
 packet. One run per row, of 40 bursts of 200 as six arrays and 10 to 15 s at 200 cues/s. The machines' speed drifted between the runs, so the rows are no ranking.

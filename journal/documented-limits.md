@@ -1,7 +1,7 @@
 # The limits that the manual admitted
 
 The manual of commit 91e9335 had 34 exceptions and caveats. Each was compared with the five promises that the project
-was given (P1 to P5 of the [architecture](../docs/internals/architecture.md#promises)) and with its three failures under load. This is a
+was given (P1 to P5 of the [manual](../docs/reference/promises.md)) and with its three failures under load. This is a
 model's reading of the code, tests and journal; nothing was run or measured for it. A limit with several parts is listed under its worst part.
 
 ## Fixed

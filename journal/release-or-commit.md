@@ -8,7 +8,7 @@ can finish after the stamped frame. Neither their cost nor the frequency of that
 
 ## Options
 
-**Release** is [the cue path](../docs/internals/architecture.md#the-cue-path) at ecf820d.
+**Release** is [the cue path](../docs/internals/cue-path.md) at ecf820d.
 
 **Commit only** is [commit-only.patch](experiments/commit-only.patch). The voters announce the commit
 index, every node executes committed cues at their stamped frames, and a voter acknowledges at the

@@ -5,7 +5,7 @@
 A single sink's oscillator defines show time, and the sink alone decides whether a mute is in effect. A display switches between two sinks on
 any tick, so both must close it at the same time and with the same mute, also after the loss of the voters and of either sink.
 [The model](sink-pairs-model.md) fixes the safety rules (counter-examples 8 to 12) but has no time in it. This page has the decisions that time forced.
-[The manual](../docs/internals/sink-pairs.md#clock) has the result. All numbers are from the simulator, whose oscillators differ by up to 400 ppm.
+[The manual](../docs/internals/clock.md) has the result. All numbers are from the simulator, whose oscillators differ by up to 400 ppm.
 
 ## Decisions
 

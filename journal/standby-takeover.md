@@ -8,7 +8,7 @@ design detects the failure by a timeout and commits the new lease first.
 
 ## Options
 
-**Always sending** is [the design](../docs/internals/architecture.md#leases-and-takeover) at ecf820d.
+**Always sending** is [the design](../docs/internals/takeover.md) at ecf820d.
 
 **Logged lease** is [timeout-lease.patch](experiments/timeout-lease.patch). When the holder has sent
 no record for the timeout, the sink asks the leader for a lease. The leader commits it and answers,

@@ -9,7 +9,7 @@
 namespace cuelock {
 
 /// A sink that starts without its marker may have lost its latest releases; see "Limits of
-/// agreement" in docs/internals/architecture.md.
+/// agreement" in docs/reference/promises.md.
 enum class SinkMarker : std::uint8_t { kKept, kPossiblyLost };
 
 using RequestObserver = std::function<void(const verify::LoggedRequest&)>;

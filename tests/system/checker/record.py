@@ -121,7 +121,7 @@ class SinkRun:
     starts_era: bool = False
     has_full_disk: bool = False
     # The marker and the leader were both lost after this run, so its last ticks may lack an
-    # unconfirmed entry that kept its frame ("Limits of agreement" in architecture.md).
+    # unconfirmed entry that kept its frame ("Limits of agreement" in promises.md).
     may_revoke: bool = False
 
 
