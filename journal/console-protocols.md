@@ -48,3 +48,9 @@ One run of `scripts/bench go_protocols` on a shared 8-core VM with 174 ms of hos
 
 The protocol makes no difference. Faders moved no GO to a later frame, but they raise the p99 of the
 acknowledgement by 4 to 7 ms.
+
+## Later measurements
+
+In `scripts/bench go_protocols` (48 surfaces on one 32-core VM), a GO reached the screen in 2.5 frames at
+the median and 3.0 at most, alike through HTTP, WebSocket, OSC and MSC, and also beside 16 faders at 44 Hz.
+The OSC reply took 3.2 ms at p50 and 4.4 ms at p99, or 3.0 and 4.8 ms beside the faders.

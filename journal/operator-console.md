@@ -52,3 +52,13 @@ the show grows. The markup is one Mustache template, so escaping is the default.
 
 Writing every page on each run would have replaced a complete report with an empty one after frame log
 rotation. A page is therefore kept once rotation has removed any of its ticks.
+
+## Later measurements
+
+Single runs with no GPU: the first on [a 32-core VM](../docs/results/performance.md), the others on a shared 8-core VM.
+
+| Measurement | Result | Command |
+| --- | --- | --- |
+| Acknowledgement p99 of 200-cue bursts at 48 surfaces, with 20 consoles and one that never reads | 7.9 ms against 8.0 ms without them | `scripts/bench open_consoles --bursts 60` |
+| The page with 512 surfaces and 30,000 cues, against a mock voter | Loads in 0.6 s. Key to paint: median 19 ms, maximum 35 ms. | `/usr/bin/python3 -m pytest -s tests/system/interfaces/test_console.py -k large` |
+| A report of 1,000,000 cues, with 2 surfaces and 1 voter | 8.7 s, 915 MiB of memory, a 39 KB page | `cuelock report` |

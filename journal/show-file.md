@@ -45,3 +45,17 @@ type.
 
 Undoing a spreadsheet's conversions was rejected. `01.Mai` may have been `1.5`, `1-5` or `1/5`, and
 `01:30:00` may be 90 seconds or 90 minutes. Both are errors that name the fix.
+
+## Later measurements
+
+`scripts/bench show_load [--show-cues N]` imports and loads a generated sheet while 20 cues/s run, then
+goes to its last cue and exports it. A show has at most 100,000 cues. These figures are from
+[one 32-core virtual machine](../docs/results/performance.md) that also ran all nodes of a 48-surface rig. Times are the
+worst of 3 trials.
+
+| | 30,000 cues | 100,000 cues |
+| --- | --- | --- |
+| `import_ms`; `load_ms`; `total_ms` | 403; 748; 1,152 | 1,185; 2,578; 3,702 |
+| `goto_ms`; `export_ms` | 4.8; 108 | 7.5; 238 |
+| Peak memory of a command; mean of the voters at the end | 41 MiB; 62 MiB | 115 MiB; 196 MiB |
+| Other cues on time; defective ticks; elections | 100%; 0; 0 | 100%; 0; 0 |

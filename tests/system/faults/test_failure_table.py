@@ -1,4 +1,4 @@
-"""Rows of docs/operating/failures.md that need an operator or the loss of several nodes."""
+"""Cases of docs/operating/failures.md that need an operator or the loss of several nodes."""
 
 from harness import faults
 from harness.media import list_alarm_codes

@@ -97,7 +97,7 @@ def test_cue_log_resumes_after_each_full_disk(history):
             restart_sink()
         wait_until(lambda: not find_missing_ids(history), "every released cue on the sink's disk")
     cluster.wait_for_redundancy()
-    # The result of the last cue need not survive the sink's restart (docs/operating/failures.md).
+    # The result of the last cue need not survive the sink's restart (docs/known-issues.md).
     attempts = list(history.final_attempts.values())[::-10]
     history.add_request(history.make_cue())
     wait_until(lambda: not find_missing_ids(history), "the last cue on the sink's disk")

@@ -637,7 +637,7 @@ def test_up_prints_the_token_only_on_a_terminal(
 
 
 def test_large_rig_and_list_are_operable(browser):
-    """With `pytest -s`, it prints the figures in docs/operating/console.md."""
+    """With `pytest -s`, it prints the figures in journal/operator-console.md."""
     command = [sys.executable, mock_voter.__file__, "512", "30000"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
         try:
