@@ -1,7 +1,7 @@
 #include <algorithm>
-#include <boost/json/serialize.hpp>
 
 #include "api/json_reader.h"
+#include "api/surface_json.h"
 #include "deploy/preflight.h"
 
 namespace cuelock {
@@ -86,8 +86,20 @@ void evaluate_racks(const Rig& rig, std::vector<PreflightFinding>& findings) {
   }
 }
 
+/// `level` is an element of `levels` in the status.
+std::string describe_level(const boost::json::value& level, const Rig& rig) {
+  ObjectReader reader(level);
+  const auto fader = reader.read_value("layer").is_string()
+                         ? "the master fader"
+                         : fmt::format("the fader of layer {}", reader.read_integer("layer"));
+  const auto surfaces = read_surfaces(reader, "surfaces", NameIndex(rig)).to_vector();
+  return fmt::format("{} on {} is at {:g}%", fader, format_surfaces(surfaces, rig),
+                     100 * reader.read_value("level").to_number<double>());
+}
+
 /// The state that is normal during a show, and therefore no alarm, but unexpected before one.
-void evaluate_show_state(const NodeStatus& status, std::vector<PreflightFinding>& findings) {
+void evaluate_show_state(const Rig& rig, const NodeStatus& status,
+                         std::vector<PreflightFinding>& findings) {
   const auto add_finding = [&](std::string problem, Severity severity) {
     findings.push_back({PreflightCheck::kShow, "cluster", std::move(problem),
                         "cuelock performance start", severity});
@@ -107,7 +119,7 @@ void evaluate_show_state(const NodeStatus& status, std::vector<PreflightFinding>
     }
   }
   for (const auto& level : root.read_array("levels"))
-    add_finding("a fader is below full: " + serialize(level), Severity::kWarning);
+    add_finding(describe_level(level, rig), Severity::kWarning);
 }
 
 }  // namespace
@@ -122,7 +134,7 @@ std::vector<PreflightFinding> evaluate_cluster_status(const Rig& rig,
   evaluate_status(rig, *observation.status, findings);
   evaluate_racks(rig, findings);
   evaluate_alarms(rig, observation, findings);
-  evaluate_show_state(*observation.status, findings);
+  evaluate_show_state(rig, *observation.status, findings);
   return findings;
 }
 

@@ -11,12 +11,16 @@ from harness.protocols import LOOPBACK_BROADCAST
 NEIGHBOUR_SETTINGS = Path("/proc/sys/net/ipv4/neigh")
 
 
-def list_failures(cluster, check_name, *options):
+def list_problems(cluster, check_name, severity, *options):
     """`cluster` must not be redundant."""
     result = cluster.run_command("preflight", "--json", *options, expected_status=1)
     report = json.loads(result.stdout)
     (findings,) = [check["findings"] for check in report["checks"] if check["name"] == check_name]
-    return [finding["problem"] for finding in findings if finding["severity"] == "failure"]
+    return [finding["problem"] for finding in findings if finding["severity"] == severity]
+
+
+def list_failures(cluster, check_name, *options):
+    return list_problems(cluster, check_name, "failure", *options)
 
 
 def test_ungrouped_msc_inputs_fail(start_controlled_cluster):
@@ -59,6 +63,17 @@ def test_mute_fails(start_controlled_cluster):
     assert list_failures(cluster, "show") == []
     cluster.run_command("mute")
     assert list_failures(cluster, "show") == ["has the alarm muted"]
+
+
+def test_lowered_faders_are_named(start_controlled_cluster):
+    cluster = start_controlled_cluster()
+    cluster.run_command("cue", "level", "0.25", "--layer", "2", "--surfaces", "surface-1")
+    cluster.run_command("cue", "level", "0.5", "--master", "--surfaces", "all")
+    cluster.wait_for_status(lambda status: len(status["levels"]) == 2, "both levels", "voter-0")
+    assert sorted(list_problems(cluster, "show", "warning")) == [
+        "the fader of layer 2 on surface-1 is at 25%",
+        "the master fader on surface-0, surface-1 is at 50%",
+    ]
 
 
 def test_finished_list_and_disabled_surface_fail(start_controlled_cluster):
