@@ -43,7 +43,7 @@ last level of all 16 layers arrived. With sACN alone the log had 1,181 cues, mos
 
 At first only a loss of 250 ms counted as a gap, and the leader then corrected every patched layer. Both were wrong. A voter that lost the one packet between two
 changes merged them into a new hash, and started a clip twice. And a gap after a panic started the desk's clips again. Now any lost packet is a gap, and only
-layers whose channels changed across it are corrected. A change whose packet no voter received is 0.2 to 0.3 s late.
+layers whose channels changed across it are corrected. A change whose packet no voter received is 0.2 to 0.3 s late. A review found [five more faults](bugs/dmx-correction-undoes-panic.md).
 
 ## Editing
 

@@ -16,9 +16,6 @@ Each was seen rarely or only read, and has no test. Confirmed bugs are in the [k
 | A second voter's failure ends the 5 s in which the first one's retries count as copies. | Read. |
 | A quotation across rows merges cues in a tab-separated sheet whose rows omit their last cells. | Read. |
 | After two power losses and a wall clock step of 1.65 s, a timecode cue runs 3,045 ms early and is not repeated. The manual's limit is 3 s. | Seen once, in `ClockSkipOverTheFrameOfAReleasedStartDoesNotAddToTheLeadOfACue` with that step. Not diagnosed. |
-| After a gap in DMX input that hid a change of clip, the leader's correction can restart that clip after a panic. | Read. The panic must come within 0.3 s of the gap, or 2 s with a new leader. |
-| That correction never runs if another layer of the universe changes more often than every 200 ms for 2 s. | Read. |
-| Two equal losses of DMX packets in a row count as no gap, and Art-Net with sequence 0 shows none. A restarted voter briefly sends the backup desk's levels. | Read. |
 | `collect` and `backup create` fail while a whole pair is down. | Seen. Allowing it made `verify` report a missed cue falsely. |
 | With a flapping rack, the simulator exceeds 90 ms or excludes a healthy sink in 1 or 2 of 90 values of `CUELOCK_LOAD_SEED`. | In the one trace that was read, the flapping sink was excluded late. |
 | `verify` reports `released_late` falsely if the only pair that still presented was declared lost by a forced recovery. | Seed 400274 with `--sinks 6` at f201e06e. |

@@ -14,6 +14,8 @@ struct PlaybackForecast {
   LogIndex read_index;
   /// The entries after `read_index`, up to `release_index`.
   std::vector<LogEntry> entries;
+  /// When the last Stop, panic or start of a performance arrived, released or not. 0 without one.
+  ShowFrame stop_frame;
 
   /// Decodes `entries` and executes the released cues up to `frame`.
   [[nodiscard]] CueSchedule compute_schedule() const;

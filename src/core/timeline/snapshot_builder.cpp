@@ -128,8 +128,8 @@ CueSchedule SnapshotBuilder::forecast_schedule(CueKey key, const Reschedule* res
   return schedule;
 }
 
-std::shared_ptr<const PlaybackForecast> SnapshotBuilder::prepare_forecast(LogIndex release_index,
-                                                                          ShowFrame frame) const {
+std::shared_ptr<PlaybackForecast> SnapshotBuilder::prepare_forecast(LogIndex release_index,
+                                                                    ShowFrame frame) const {
   if (!can_forecast()) return nullptr;
   auto forecast = std::make_shared<PlaybackForecast>(
       PlaybackForecast{std::max(frame, schedule_.get_state().last_executed.frame), release_index,

@@ -42,8 +42,8 @@ class SnapshotBuilder {
                                                                 const Reschedule* reschedule) const;
   /// Only copies; it decodes and executes nothing. Null while the snapshot is far behind
   /// `release_index`, which must be in the log.
-  [[nodiscard]] std::shared_ptr<const PlaybackForecast> prepare_forecast(LogIndex release_index,
-                                                                         ShowFrame frame) const;
+  [[nodiscard]] std::shared_ptr<PlaybackForecast> prepare_forecast(LogIndex release_index,
+                                                                   ShowFrame frame) const;
   /// Unset if this node does not evaluate the surfaces of `receiver`.
   [[nodiscard]] std::optional<Snapshot> make_snapshot(NodeId receiver) const;
 

@@ -320,9 +320,20 @@ void Voter::confirm_levels(AttemptId attempt) {
 std::shared_ptr<const PlaybackForecast> Voter::prepare_forecast() const {
   const auto frame = clock_.get_frame_at(context_.now);
   if (!frame || is_recovering()) return nullptr;
-  const auto release_index = std::max(state_machine_.get_state().release_index,
-                                      log_.contains(release_) ? release_.index : LogIndex());
-  return snapshots_.prepare_forecast(std::min(release_index, log_.get_last_index()), *frame);
+  const auto& state = state_machine_.get_state();
+  const auto release_index =
+      std::max(state.release_index, log_.contains(release_) ? release_.index : LogIndex());
+  auto forecast =
+      snapshots_.prepare_forecast(std::min(release_index, log_.get_last_index()), *frame);
+  if (!forecast) return nullptr;
+  auto start_frame = *frame;
+  if (state.last_performance_command_index <= state.decided_index) {
+    start_frame = state.performance_scope > 0
+                      ? state.scope_end_frames.at(state.performance_scope - 1)
+                      : ShowFrame();
+  }
+  forecast->stop_frame = std::max(state.console_filter.get_stop_frame(), start_frame);
+  return forecast;
 }
 
 std::shared_ptr<const Show> Voter::get_show() const {

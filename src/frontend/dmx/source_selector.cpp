@@ -1,5 +1,6 @@
 #include "dmx/source_selector.h"
 
+#include <algorithm>
 #include <tuple>
 #include <utility>
 
@@ -8,6 +9,8 @@ namespace {
 
 /// E1.31, 6.7.2: a packet that is further behind belongs to a restarted source.
 constexpr int kReorderWindow = 20;
+/// A step above 1 is a loss, unless it is this regular.
+constexpr int kMinEqualStepCount = 8;
 
 }  // namespace
 
@@ -29,7 +32,10 @@ SourceSelector::Verdict SourceSelector::classify_packet(const DmxPacket& packet,
     const bool has_wrapped = last_.sequence == UINT8_MAX && packet.sequence == 1;
     const int step = has_wrapped ? 1 : (*packet.sequence - *last_.sequence) & UINT8_MAX;
     if (step == 0 || step > UINT8_MAX + 1 - kReorderWindow) return Verdict::kIgnored;
-    has_gap = std::exchange(last_step_, step) != step && step != 1;
+    equal_step_count_ = std::exchange(last_step_, step) == step
+                            ? std::min(equal_step_count_ + 1, kMinEqualStepCount)
+                            : 1;
+    has_gap = step != 1 && equal_step_count_ < kMinEqualStepCount;
   }
   last_ = packet;
   last_.channels = {};

@@ -29,6 +29,7 @@ class SourceSelector {
   LocalTime last_arrival_ = kDistantPast;
   /// Between the last two sequence numbers. Some senders have one counter for all universes.
   int last_step_ = 1;
+  int equal_step_count_ = 0;
 };
 
 }  // namespace cuelock

@@ -74,9 +74,21 @@ def test_each_change_fires_once_through_packet_loss_and_a_restarted_voter(
         desk.send_clips([1, 3], observer, level=3000)
         cluster.start_nodes([leader])
         cluster.wait_for_redundancy()
-        # The restarted voter's first packet differs from all that it knows.
+        # The restarted voter's first packet, after its 1.1 s of listening, differs from its state.
+        cluster.wait_for_frame(cluster.get_status()["show_frame"] + 66)
         desk.send_clips([1, 3], leader, level=4000)
         desk.send_clips([1, 1], leader, level=5000)
+        # Every voter loses the packet that selects clip 2, just before a panic.
+        desk.sequence += 1
+        _, reply = cluster.send_http_request(observer, "POST", "/v1/panic", {})
+        assert reply["status"] == "acknowledged"
+        logs = [cluster.get_log_path(voter) for voter in (leader, follower, observer)]
+
+        def is_correction_refused():
+            desk.send_channels(encode_channels([2, 1], 5000))
+            return any("clip 2 is not started" in log.read_text() for log in logs)
+
+        wait_until(is_correction_refused, "the refusal of the correction")
         cues = cluster.finish_show()
     plays = [[a["asset"][-1] for a in cue["actions"] if a["type"] == "play"] for cue in cues]
     assert ["".join(assets) for assets in plays if assets] == ["12", "31", "2", "2", "13", "1"]

@@ -56,10 +56,11 @@ TEST(SourceSelectorTest, LostPacketOrTimeoutIsAGap) {
   EXPECT_EQ(classify_sequence(1, 1020ms), kContinuous);
   EXPECT_EQ(classify_sequence(3, 1060ms), kAfterGap);
   EXPECT_EQ(classify_sequence(2, 1061ms), kIgnored);
-  EXPECT_EQ(classify_sequence(11, 1080ms), kAfterGap);
+  EXPECT_EQ(classify_sequence(5, 1070ms), kAfterGap) << "a second, equal loss";
   // One counter for eight universes.
-  EXPECT_EQ(classify_sequence(19, 1100ms), kContinuous);
-  EXPECT_EQ(classify_sequence(20, 5000ms), kAfterGap);
+  for (int count = 1; count <= 10; ++count)
+    EXPECT_EQ(classify_sequence(5 + (count * 8), 1100ms), count < 8 ? kAfterGap : kContinuous);
+  EXPECT_EQ(classify_sequence(86, 5000ms), kAfterGap);
 }
 
 TEST(SourceSelectorTest, FollowsThePriorityAndThenTheLowerId) {
