@@ -1,13 +1,17 @@
-# One faulty voter mutes for a broadcast panic that ran (open)
+# One faulty voter muted for a broadcast panic that ran
 
 **Found by** `RandomBroadcastTest`. In 200 seeds of six faults each, the outputs were muted after 73 faults of a follower: 35 restarts and 38 partitions.
 
-**Symptom.** The panic runs on time. The outputs then stay black, through later GOs, until a restore.
+**Symptom.** The panic ran on time. The outputs then stayed black, through later GOs, until a restore.
 
-**Cause.** Every voter monitors its own copy. A starting voter, or one without a leader, gets no acknowledgement within 100 ms, and mutes. The sink judges only
-a mute that is over 100 ms late. A panic that is sent to two voters has the same effect, but a broadcast reaches every faulty voter.
+**Cause.** Every voter monitors its own copy. A starting voter, or one without a leader, got no acknowledgement within 100 ms, and muted. The sink judged only
+a mute that was over 100 ms late.
 
-**Possible fix.** Wait the whole 100 ms for a shared panic, and send its mute conditionally, like a late one. The sink's `PanicFilter` would have to accept a
-panic of the previous frame without accepting a GO of that frame. A conditional mute is also withheld after a restart of the sink, so this weakens the mute.
+**Fix.** A voter waits the whole 100 ms for a broadcast panic, also after a refusal, and marks its mute. The sink ignores that mute if it has released a panic from at
+most two frames earlier and no playback since, or if the panic is superseded. The same 200 seeds now have no mute after a follower's fault.
 
-**Tests.** The expected failures `KnownBugBroadcastCopyTest.*DoesNotMuteForAPanicThatRan`.
+**Rejected.** Sending the mute conditionally, like a late one. A restarted sink withholds that for lack of evidence. The new rule needs evidence to withhold.
+
+**Cost.** The mute of a refused broadcast panic comes up to 100 ms later. A panic that a console sends to each voter separately has no mark, and mutes as before.
+
+**Tests.** `BroadcastPanicTest.*`, with one, two and four sinks, and `RandomBroadcastTest`.

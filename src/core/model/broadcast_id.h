@@ -18,6 +18,10 @@ inline constexpr std::string_view kSharedOscIdPrefix = "osc-shared-";
 inline constexpr std::string_view kSharedMscIdPrefix = "msc-shared-";
 inline constexpr std::string_view kSharedDmxIdPrefix = "dmx-shared-";
 
+[[nodiscard]] inline bool is_shared_id(std::string_view request_id) {
+  return request_id.starts_with(kSharedOscIdPrefix) || request_id.starts_with(kSharedMscIdPrefix);
+}
+
 struct BroadcastSource {
   /// Of the sender and the bytes. Empty if the request is not from a broadcast.
   std::string datagram_hash;

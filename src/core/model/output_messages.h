@@ -75,6 +75,8 @@ struct SinkCommand {
   std::optional<LogIndex> max_release_index;
   /// When that panic arrived; 0 if unknown. A copy that only arrives late is judged by it too.
   ShowFrame panic_frame;
+  /// Every voter has received that panic. A sink that has released a copy ignores the command.
+  bool is_panic_shared = false;
 };
 
 [[nodiscard]] inline Reply make_command_reply(RefusalReason refusal) {

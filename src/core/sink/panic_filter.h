@@ -16,6 +16,8 @@ class PanicFilter {
   [[nodiscard]] bool may_be_superseded(ShowFrame panic_frame, ShowFrame current_frame) const;
   /// Whether an added request shows that. It suffices for a copy that its voter has judged.
   [[nodiscard]] bool is_superseded(ShowFrame panic_frame, ShowFrame current_frame) const;
+  /// The same, or the last request that matters is another voter's copy of that panic.
+  [[nodiscard]] bool has_shared_panic_run(ShowFrame panic_frame, ShowFrame current_frame) const;
 
  private:
   ShowFrame start_frame_;
@@ -24,6 +26,10 @@ class PanicFilter {
   /// Of the last GO. A scheduled one counts once its frame has passed.
   ShowFrame go_received_frame_;
   ShowFrame go_assigned_frame_;
+  /// The index and the received frame of the last panic.
+  std::pair<LogIndex, ShowFrame> last_panic_;
+  /// The last request that a panic would end. A projected cue may be one.
+  LogIndex last_playback_index_;
 };
 
 }  // namespace cuelock

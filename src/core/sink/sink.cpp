@@ -74,7 +74,10 @@ void Sink::handle_command(const Origin& origin, const SinkCommand& command) {
                 clock_.to_show_time(origin.arrival) >
                     command.writes.at(0).version.time + kMaxPanicMuteDelay &&
                 log_.panics.is_superseded(command.panic_frame, presenter_.get_open_tick());
-  if (is_withheld) return;
+  if (is_withheld ||
+      (command.is_panic_shared && clock_.is_running() &&
+       log_.panics.has_shared_panic_run(command.panic_frame, presenter_.get_open_tick())))
+    return;
   const auto reply = control_.receive_command(origin.incarnation, command);
   if (is_storing_command()) return;
   // It precedes the answer, so that the operator's next status query shows the effect.

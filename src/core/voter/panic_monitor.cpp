@@ -1,5 +1,6 @@
 #include "voter/panic_monitor.h"
 
+#include "model/broadcast_id.h"
 #include "sequencer/panic_order.h"
 #include "voter/level_coalescer.h"
 
@@ -20,7 +21,8 @@ void PanicMonitor::submit_request(AttemptId attempt, EncodedRequest request, Arr
   if (request.is_panic) {
     if (arrival.latest >= last_panic_.arrival.latest) last_panic_ = {arrival, is_stale_panic};
     pending_mutes_[attempt] = {(is_stale_panic ? context_.now : arrival.latest) + kPanicTimeout,
-                               arrival, request.id_hash};
+                               arrival, request.id_hash,
+                               is_shared_id(request.to_request().request_id)};
   }
   HeldRequest held{attempt, std::move(request), arrival, is_stale_panic, is_superseded};
   if (held_requests_.empty()) {
@@ -117,7 +119,7 @@ void PanicMonitor::observe_answer(const AttemptReply& answer) {
       answer.reply.reason == RefusalReason::kDuplicateGo ||
       answer.reply.reason == RefusalReason::kBroadcastCopy) {
     pending_mutes_.erase(panic);
-  } else {
+  } else if (!panic->second.is_shared) {
     panic->second.deadline = std::min(panic->second.deadline, context_.now);
   }
 }
@@ -128,9 +130,11 @@ void PanicMonitor::mute_overdue_panics() {
     return context_.now - entry.second.mute_time > kRetryWindow;
   });
   MuteTimes latest;
+  bool are_all_shared = true;
   std::erase_if(pending_mutes_, [&](const auto& entry) {
-    const auto& [deadline, arrival, id_hash] = entry.second;
+    const auto& [deadline, arrival, id_hash, is_shared] = entry.second;
     if (!context_.check_deadline(deadline)) return false;
+    are_all_shared &= is_shared;
     const MuteTimes times{std::min(deadline, arrival.date_from_issue().latest + kPanicTimeout),
                           arrival.latest};
     const auto& first = first_mutes_.try_emplace(id_hash, times).first->second;
@@ -140,7 +144,8 @@ void PanicMonitor::mute_overdue_panics() {
   });
   if (latest.mute_time == kDistantPast) return;
   context_.record_event("panic_muted");
-  command_client_.submit_panic_mute(MuteState::kRequested, {latest.mute_time}, latest.panic_time);
+  command_client_.submit_panic_mute(MuteState::kRequested, {latest.mute_time}, latest.panic_time,
+                                    are_all_shared);
 }
 
 SinkCommandClient::MuteDecision PanicMonitor::decide_late_mute(

@@ -51,6 +51,8 @@ class PanicMonitor {
     /// it.
     Arrival arrival;
     WideHash id_hash;
+    /// Every voter has received the panic, so another one's copy may run if this one is refused.
+    bool is_shared = false;
   };
 
   struct MuteTimes {

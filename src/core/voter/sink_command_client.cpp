@@ -37,9 +37,9 @@ void SinkCommandClient::drop_overridden_mutes(Arrival restore) {
 }
 
 void SinkCommandClient::submit_panic_mute(MuteState value, Arrival arrival,
-                                          std::optional<LocalTime> panic_time) {
+                                          std::optional<LocalTime> panic_time, bool is_shared) {
   enqueue_command({std::nullopt,
-                   {SinkVerb::kMute},
+                   {.verb = SinkVerb::kMute, .is_panic_shared = is_shared},
                    arrival,
                    context_.now + kRequestTimeout,
                    value,
@@ -63,6 +63,10 @@ void SinkCommandClient::make_writes(QueuedCommand& queued, RegisterVersion curre
       queued.arrival.latest + (2 * clock_.get_error().value_or(coarse_time_.round_trip));
   if (!queued.attempt) {
     command.writes.front().value = queued.panic_value;
+    if (command.is_panic_shared) {
+      command.panic_frame = context_.rig.frame_rate.get_frame_at(
+          current_version.time - (context_.now - queued.panic_time.value()));
+    }
   } else if (command.verb != SinkVerb::kTakeOver) {
     registers_.merge_writes(command.writes);
   }
@@ -197,21 +201,23 @@ void SinkCommandClient::send_queued_commands(const LateMutePolicy& decide_late_m
   const auto decision = decide_command(first);
   if (decision == kWithdraw) return finish_command({});
   // The network can delay any copy, so the sink judges what has happened since it was sent.
-  if (first.panic_time)
-    first.command.panic_frame = clock_.get_frame_at(*first.panic_time).value_or(ShowFrame());
+  if (first.panic_time) {
+    first.command.panic_frame =
+        clock_.get_frame_at(*first.panic_time).value_or(first.command.panic_frame);
+  }
   first.command.max_release_index = decision == kSend ? std::nullopt : std::optional(commit_index);
   if (decision != kWait)
     context_.multicast_message(list_affected_sinks(context_.rig, first.command), first.command);
   if (queue_.size() == 1) return;
   // The versions keep the order, so no command needs to wait for a mute that may never be sent.
-  if (decision != kSend) {
+  if (decision != kSend || first.command.is_panic_shared) {
     first.command.sequence = ++command_count_;
     std::ranges::rotate(queue_, queue_.begin() + 1);
   } else if (++first.send_count > kMaxBlockingSendCount) {
     // Nor does a mute wait for a reply that may never come.
     const auto mute = std::find_if(queue_.rbegin(), queue_.rend() - 1, [&](const auto& queued) {
       return queued.command.verb == SinkVerb::kMute && !queued.command.writes.empty() &&
-             decide_command(queued) == kSend;
+             !queued.command.is_panic_shared && decide_command(queued) == kSend;
     });
     if (mute == queue_.rend() - 1) return;
     auto registers = registers_;

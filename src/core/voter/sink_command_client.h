@@ -28,8 +28,10 @@ class SinkCommandClient {
 
   void submit_command(AttemptId attempt, SinkVerb verb, NodeId player, Arrival arrival);
   /// A mute that lapses after kRequestTimeout. With `panic_time`, it is subject to the
-  /// LateMutePolicy unless it reaches the sink soon after `arrival`.
-  void submit_panic_mute(MuteState value, Arrival arrival, std::optional<LocalTime> panic_time);
+  /// LateMutePolicy unless it reaches the sink soon after `arrival`. `is_shared` is
+  /// SinkCommand::is_panic_shared.
+  void submit_panic_mute(MuteState value, Arrival arrival, std::optional<LocalTime> panic_time,
+                         bool is_shared = false);
   void receive_reply(const Origin& origin, const SinkCommandReply& reply);
   /// Afterwards, replies from the hosts before that of a single `sink` are ignored.
   void observe_sink(Incarnation sink, const SinkStatus& status);

@@ -82,7 +82,8 @@ CUELOCK_SCHEMA(SurfaceStatus, epoch, takeover_frame, on_air, standby, dark, cont
 CUELOCK_SCHEMA(SinkStatus, release, term, presenting, frame_log_failing, surfaces, sent_at, mute,
                release_margin, register_digest, misses, cue_log_failing, round, member_id,
                presenting_since)
-CUELOCK_SCHEMA(SinkCommand, verb, player, writes, sequence, max_release_index, panic_frame)
+CUELOCK_SCHEMA(SinkCommand, verb, player, writes, sequence, max_release_index, panic_frame,
+               is_panic_shared)
 CUELOCK_SCHEMA(SinkCommandReply, sender, sequence, refusal, round, member_id)
 CUELOCK_SCHEMA(RegisterUpdate, writes, round, is_merged, is_query)
 // The entries come first, so that retransmissions share a prefix; see FragmentAssembler.

@@ -13,8 +13,8 @@ class BroadcastCopyTest : public ShowScenario {
   using enum TransportVerb;
 
   void SetUp() override { start_show(3, 1); }
-  void start_show(std::size_t voter_count, std::uint64_t seed) {
-    start_cluster(make_rig(voter_count, 2), kSlowNetwork, seed);
+  void start_show(std::size_t voter_count, std::uint64_t seed, std::size_t sink_count = 1) {
+    start_cluster(make_rig(voter_count, 2, sink_count), kSlowNetwork, seed);
     load_list(make_list(64));
     advance_time(1s);
   }
@@ -106,9 +106,16 @@ TEST_F(BroadcastCopyTest, StalledCopyDoesNotFireInTheNextPerformance) {
   EXPECT_EQ(get_playhead(), 0);
 }
 
-using KnownBugBroadcastCopyTest = BroadcastCopyTest;
+/// The parameter is the number of sinks.
+class BroadcastPanicTest : public BroadcastCopyTest,
+                           public testing::WithParamInterface<std::size_t> {
+ protected:
+  void SetUp() override { start_show(3, 1, GetParam()); }
+};
 
-TEST_F(KnownBugBroadcastCopyTest, RestartedVoterDoesNotMuteForAPanicThatRan) {
+INSTANTIATE_TEST_SUITE_P(Sinks, BroadcastPanicTest, testing::Values(1, 2, 4));
+
+TEST_P(BroadcastPanicTest, RestartedVoterDoesNotMuteForAPanicThatRan) {
   const auto voter = list_followers().front();
   std::vector<std::string> expected;
   for (auto delay = 0ms; delay < 400ms && !muted_; delay += 20ms) {
@@ -120,20 +127,56 @@ TEST_F(KnownBugBroadcastCopyTest, RestartedVoterDoesNotMuteForAPanicThatRan) {
     advance_time(3s);
   }
   EXPECT_EQ(list_accepted_datagrams(), expected);
-  constexpr auto kJournalPath = "journal/bugs/broadcast-panic-mutes.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(muted_) << kJournalPath, kJournalPath);
+  EXPECT_FALSE(muted_);
 }
 
-TEST_F(KnownBugBroadcastCopyTest, VoterWithoutQuorumDoesNotMuteForAPanicThatRan) {
+TEST_P(BroadcastPanicTest, VoterWithoutQuorumDoesNotMuteForAPanicThatRan) {
   const auto voter = list_followers().front();
   cut_links({voter}, exclude_nodes(voters_, {voter}), 3s);
   advance_time(1s);
   const std::vector expected{send_datagram(voters_, kPanic)};
   advance_time(4s);
   EXPECT_EQ(list_accepted_datagrams(), expected);
-  constexpr auto kJournalPath = "journal/bugs/broadcast-panic-mutes.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(muted_) << kJournalPath, kJournalPath);
+  EXPECT_FALSE(muted_);
 }
+
+TEST_P(BroadcastPanicTest, PanicThatOnlyAVoterWithoutQuorumReceivesMutes) {
+  const auto voter = list_followers().front();
+  cut_links({voter}, exclude_nodes(voters_, {voter}), 10s);
+  advance_time(1s);
+  send_datagram(voters_, kPanic);
+  advance_time(3s);
+  ASSERT_FALSE(muted_);
+  send_datagram(voters_, kGo);
+  advance_time(200ms);
+  send_datagram({voter}, kPanic);
+  advance_time(150ms);
+  EXPECT_TRUE(muted_);
+}
+
+TEST_P(BroadcastPanicTest, PanicWithoutALeaderMutes) {
+  send_datagram(voters_, kGo);
+  advance_time(1s);
+  cluster_->get_network().add_fault(voters_, voters_, kLinkDown, 3s);
+  advance_time(1s);
+  send_datagram(voters_, kPanic);
+  advance_time(150ms);
+  EXPECT_TRUE(muted_);
+}
+
+TEST_P(BroadcastPanicTest, IgnoredMuteOfAPanicDoesNotDelayAnOperatorsMute) {
+  const auto voter = list_followers().front();
+  cut_links({voter}, exclude_nodes(voters_, {voter}), 10s);
+  advance_time(1s);
+  send_datagram(voters_, kPanic);
+  advance_time(110ms);
+  const auto& attempt = cluster_->submit_sink_command(voter, {SinkVerb::kMute});
+  advance_time(300ms);
+  EXPECT_TRUE(muted_);
+  EXPECT_TRUE(attempt.reply);
+}
+
+using KnownBugBroadcastCopyTest = BroadcastCopyTest;
 
 TEST_F(KnownBugBroadcastCopyTest, CopyThatReachesItsHost700MsLateDoesNotFire) {
   const auto voter = list_followers().front();
@@ -164,6 +207,7 @@ class RandomBroadcastTest : public BroadcastCopyTest, public testing::WithParamI
   /// Returns the voters that miss datagrams at random.
   NodeList inject_fault(Duration duration) {
     const auto voter = random_.draw_chance(50) ? get_leader() : random_.draw_element(voters_);
+    is_leader_faulty_ = voter == get_leader();
     const auto kind = random_.draw_index(6);
     history_ += fmt::format("\nfault {} of voter {} (leader {}) for {} ms:", kind, voter.value,
                             get_leader().value, duration / 1ms);
@@ -196,6 +240,7 @@ class RandomBroadcastTest : public BroadcastCopyTest, public testing::WithParamI
   Random random_{static_cast<std::uint64_t>(GetParam())};
   std::vector<std::string> expected_;
   std::string history_;
+  bool is_leader_faulty_ = false;
 };
 
 TEST_P(RandomBroadcastTest, EachDatagramRunsOnceInOrderDespiteOneFaultyVoter) {
@@ -218,7 +263,8 @@ TEST_P(RandomBroadcastTest, EachDatagramRunsOnceInOrderDespiteOneFaultyVoter) {
     start_nodes(voters_);
     advance_time(6s);
     ASSERT_EQ(list_accepted_datagrams(), expected_) << history_;
-    // A panic mutes without a leader by design, and otherwise as in KnownBugBroadcastCopyTest.
+    // A panic mutes without a leader by design.
+    ASSERT_TRUE(!muted_ || is_leader_faulty_) << history_;
     if (muted_) send_sink_command(SinkVerb::kRestore);
     for (const NodeId voter : voters_)
       ASSERT_FALSE(get_status(voter).show->refused_go) << "voter " << voter.value << history_;
