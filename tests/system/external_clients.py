@@ -159,6 +159,8 @@ def test_ola_sends_8_universes_at_44_hz_through_the_failure_of_the_leader(
             for command in commands
         ]
         leader = cluster.wait_for_leader()
+        # A voter listens for 1.1 s before it follows a desk.
+        cluster.wait_for_frame(66)
         clips, expected_plays = [0] * 8, [[] for _ in range(8)]
         for number in iterate_in_real_time(packet_count, 1 / 44):
             if number == packet_count // 2:
