@@ -17,11 +17,6 @@ constexpr int kRecordExpiryTicks = 6;
 constexpr Duration kRigCheckInterval = 1s;
 constexpr Duration kMaxRigHealthAge = 2s;
 
-std::size_t count_standbys(const ClusterStatus& status) {
-  return std::ranges::count_if(
-      status.surfaces, [](const auto& surface) { return surface.on_air && surface.standby; });
-}
-
 }  // namespace
 
 SupervisedCluster::SupervisedCluster(ClusterConfig config, LocalClusterOptions options,
@@ -57,8 +52,9 @@ ClusterStatus SupervisedCluster::wait_until_healthy() {
   const auto timeout =
       kMinHealthTimeout + (std::ssize(get_rig().surfaces) * kHealthTimeoutPerSurface);
   const auto deadline = read_slewed_clock() + timeout;
-  auto status = check_health();
-  for (; !status; status = check_health()) {
+  HealthHistory history(get_rig(), is_running_rig_ ? kMaxRigHealthAge : Duration());
+  auto status = check_health(history);
+  for (; !status; status = check_health(history)) {
     if (read_slewed_clock() > deadline) {
       throw std::runtime_error(fmt::format("the cluster is not healthy after {} s: {}",
                                            timeout / 1s, status.error().message));
@@ -142,40 +138,14 @@ void SupervisedCluster::print_status() {
       status->surfaces.size(), count_acknowledgements_()));
 }
 
-Result<ClusterStatus> SupervisedCluster::check_health() {
-  const auto& rig = get_rig();
+Result<ClusterStatus> SupervisedCluster::check_health(HealthHistory& history) const {
   std::vector<ClusterStatus> statuses;
-  for (const NodeId node : rig.list_voters_and_sinks()) {
+  for (const NodeId node : get_rig().list_voters_and_sinks()) {
     auto status = client_.fetch_status(node);
     if (!status) return tl::unexpected(status.error());
-    const auto now = read_slewed_clock();
-    const auto is_recent = [&](LocalTime& time, bool is_present) {
-      if (is_present) time = now;
-      return is_present || (is_running_rig_ && time > now - kMaxRigHealthAge);
-    };
-    const auto voter_count = status->healthy_voters.count();
-    const bool has_voters = is_recent(voters_time_, voter_count >= rig.voter_count);
-    const bool has_sinks = is_recent(sinks_time_, status->has_redundant_sinks(rig));
-    std::size_t standby_count = 0;
-    for (std::size_t index = 0; index < status->surfaces.size(); ++index) {
-      const auto& surface = status->surfaces[index];
-      if (is_recent(standby_times_.at(index), surface.on_air && surface.standby)) ++standby_count;
-    }
-    if (!status->ready || !status->leader || !has_voters || standby_count < rig.surfaces.size()) {
-      return make_error("{} reports ready={}, {} healthy voters and {} standbys",
-                        rig.get_node_name(node), status->ready, voter_count, standby_count);
-    }
-    if (!has_sinks)
-      return make_error("{} reports a sink that does not present", rig.get_node_name(node));
-    // A leader that has just resumed can still report its old term.
-    if (!rig.is_sink(node) && !statuses.empty() && status->term != statuses.front().term) {
-      return make_error("the voters report different terms");
-    }
     statuses.push_back(*std::move(status));
   }
-  statuses.back().leader = statuses.front().leader;
-  statuses.back().term = statuses.front().term;
-  return statuses.back();
+  return history.check_poll(std::move(statuses), read_slewed_clock());
 }
 
 }  // namespace cuelock

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "benchmark/harness/health_history.h"
 #include "benchmark/harness/progress.h"
 #include "benchmark/results/resource_usage.h"
 #include "client/cluster_client.h"
@@ -27,8 +28,8 @@ class SupervisedCluster : public LocalCluster {
 
   void sleep_until(LocalTime deadline);
   void sleep_for(Duration duration);
-  /// Waits until every voter and sink is healthy and every surface has a standby. On a running
-  /// rig, whose hosts may stall in turn, each may have been so at any time in the last 2 s.
+  /// Waits until every voter and sink reports all voters, sinks and standbys. On a running rig,
+  /// whose hosts may stall in turn, these reports may be up to 2 s apart.
   /// In the result, the leader and term are a voter's and the frame and surfaces a sink's.
   ClusterStatus wait_until_healthy();
   [[nodiscard]] ClusterStatus fetch_sink_status() const;
@@ -55,7 +56,7 @@ class SupervisedCluster : public LocalCluster {
   void poll_cluster();
   void check_running_rig();
   void print_status();
-  [[nodiscard]] Result<ClusterStatus> check_health();
+  [[nodiscard]] Result<ClusterStatus> check_health(HealthHistory& history) const;
 
   const bool is_running_rig_;
   LocalTime next_rig_check_at_;
@@ -63,10 +64,6 @@ class SupervisedCluster : public LocalCluster {
   ProgressDisplay& progress_;
   const std::function<std::size_t()> count_acknowledgements_;
   const ClusterClient client_{get_config()};
-  /// When a node last reported all voters, all sinks, and the standby of each surface.
-  LocalTime voters_time_ = kDistantPast;
-  LocalTime sinks_time_ = kDistantPast;
-  std::vector<LocalTime> standby_times_ = std::vector(get_rig().surfaces.size(), kDistantPast);
   /// As of the last `wait_until_healthy`.
   NodeId leader_;
   CpuMeter leader_cpu_;
