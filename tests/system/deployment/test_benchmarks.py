@@ -66,10 +66,11 @@ def test_load_scenario_reports_the_cue_path(cluster_directory, scenario, cue_cou
         assert figures["defects"] > figures["blanks"]
 
 
-def test_phases_are_ordered_despite_clock_offsets(cluster_directory):
+@pytest.mark.parametrize("sink_count, release_phase", [(1, "Released"), (2, "Latched")])
+def test_phases_are_ordered_despite_clock_offsets(cluster_directory, sink_count, release_phase):
     options = ["--surfaces", 2, "--bursts", 20, "--clock-offsets", "--keep", cluster_directory]
-    output = run_cuelock("bench", "single_cue", "--phases", *options).stdout
-    phases = ["Stamped", "Committed", "Latched", "Acknowledged"]
+    output = run_cuelock("bench", "single_cue", "--phases", "--sinks", sink_count, *options).stdout
+    phases = ["Stamped", "Committed", release_phase, "Acknowledged"]
     medians = [float(re.search(rf"^{phase} +(\S+)", output, re.MULTILINE)[1]) for phase in phases]
     # Each node's estimate of the show time has an error.
     assert all(earlier < later + 1 for earlier, later in zip([0, *medians], medians)), output

@@ -293,11 +293,12 @@ def test_nodes_with_an_earlier_layout_fetch_the_current_one(cluster_directory):
         stop_and_verify(show)
 
 
-def test_overtaken_apply_fails(cluster_directory):
+def test_overtaken_apply_fails_and_can_be_repeated(cluster_directory):
     with start_show(cluster_directory) as show:
         cluster = show.cluster
         path = cluster.directory.parent / "rig.toml"
-        path.write_text(remove_surface(export_rig(cluster), "surface-1"))
+        text = export_rig(cluster)
+        path.write_text(remove_surface(text, "surface-1"))
         command = [BINARY, "rig", "apply", path, "--cluster", cluster.directory]
         with subprocess.Popen(
             command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
@@ -309,6 +310,8 @@ def test_overtaken_apply_fails(cluster_directory):
             path.replace(installed)
             assert "another `rig apply` has installed revision 2" in process.stdout.read()
         assert process.returncode == 1
+        run_rig(cluster, "apply", text)
+        wait_for_surfaces(cluster, cluster.surfaces)
 
 
 def test_cluster_of_the_first_release_gains_a_surface(cluster_directory, monkeypatch):
