@@ -102,19 +102,15 @@ class DuplicateRules {
 
     const auto& stamped = logged.stamped;
     const auto group = list_group(show, stamped.request.console);
-    const auto presses = list_presses(logged, show);
     const bool is_refused = reason != RefusalReason::kNone;
-    std::vector<Match> matches;
-    matches.reserve(presses.size());
-    for (const Press& press : presses) matches.push_back(find_match(press, matches));
-    const auto* uncopied = find_uncopied(presses, matches, group);
-    auto expected = compute_reason(presses, matches, group, uncopied == nullptr);
+    auto [presses, matches, uncopied, expected] = evaluate_request(logged, show);
+    if (expected == RefusalReason::kDuplicateGo) check_ambiguity(presses, matches);
     if (expected == RefusalReason::kConsoleNotFollowed && !is_refused) {
-      check_takeover(presses, *uncopied);
+      check_takeover(presses, *uncopied, show);
       expected = RefusalReason::kNone;
     }
     if (reason == RefusalReason::kConsoleNotFollowed && reason == expected)
-      check_refusal(logged, *uncopied);
+      check_refusal(logged, *uncopied, show);
     if (reason != expected) {
       throw Violation("{} has the refusal reason {}; the rules for duplicates give {}",
                       describe_request(logged), static_cast<int>(reason),
@@ -156,7 +152,26 @@ class DuplicateRules {
   struct Match {
     Original* original = nullptr;
     bool is_double_press = false;
+
+    [[nodiscard]] bool is_repeat() const { return original != nullptr || is_double_press; }
   };
+  struct Evaluation {
+    std::vector<Press> presses;
+    std::vector<Match> matches;
+    const Press* uncopied = nullptr;
+    RefusalReason reason = RefusalReason::kNone;
+  };
+
+  /// What the rules give for `logged` if it is the next request.
+  Evaluation evaluate_request(const LoggedRequest& logged, const Show& show) {
+    const auto group = list_group(show, logged.stamped.request.console);
+    Evaluation evaluation{list_presses(logged, show)};
+    auto& [presses, matches, uncopied, reason] = evaluation;
+    for (const Press& press : presses) matches.push_back(find_match(press, matches));
+    uncopied = find_uncopied(presses, matches, group);
+    reason = compute_reason(presses, matches, group, uncopied == nullptr);
+    return evaluation;
+  }
 
   [[nodiscard]] static bool is_undone_by_panic(const LoggedRequest& logged) {
     const auto& request = logged.stamped.request;
@@ -257,11 +272,12 @@ class DuplicateRules {
   }
 
   /// A command that can wait is refused only if a later one is known to have run or to stop it.
-  void check_refusal(const LoggedRequest& logged, const Press& uncopied) const {
+  void check_refusal(const LoggedRequest& logged, const Press& uncopied, const Show& show) {
     const auto window = frame_rate_.count_frames(kGroupWindow);
     const auto frame = logged.stamped.received_frame;
-    const auto ends_wait = [](const LoggedRequest& later) {
-      return later.refusal_reason == RefusalReason::kDuplicateGo ||
+    // The logged reason of `later` may differ, because a request before it can use up the match.
+    const auto ends_wait = [&](const LoggedRequest& later) {
+      return evaluate_request(later, show).reason == RefusalReason::kDuplicateGo ||
              has_verb(later.stamped.request, is_panic);
     };
     if (can_wait_for_takeover(logged.stamped.request) && uncopied.get_frame() <= frame + window &&
@@ -272,18 +288,22 @@ class DuplicateRules {
 
   /// The followed console must have fallen silent in time, and have stayed so, unless a command
   /// takes over with the fades before it.
-  void check_takeover(const std::vector<Press>& presses, const Press& uncopied) const {
+  void check_takeover(const std::vector<Press>& presses, const Press& uncopied, const Show& show) {
     const auto& logged = *presses.front().logged;
-    const bool may_be_early = std::ranges::all_of(presses, &Press::is_fade) &&
-                              has_waiting_request(logged, [](const LoggedRequest& later) {
-                                return later.has_command<TransportCommand>();
-                              });
+    const auto can_take_over = [&](const LoggedRequest& later) {
+      return later.has_command<TransportCommand>() &&
+             evaluate_request(later, show).reason == RefusalReason::kNone;
+    };
+    const bool may_be_early =
+        std::ranges::all_of(presses, &Press::is_fade) && has_waiting_request(logged, can_take_over);
     const auto window = frame_rate_.count_frames(kGroupWindow);
     if (uncopied.get_frame() > logged.stamped.received_frame + window ||
         (logged.stamped.assigned_frame <= uncopied.get_frame() + window && !may_be_early)) {
       throw Violation("{} ran although it may precede {}", describe_request(logged),
                       describe_request(*uncopied.logged));
     }
+    if (logged.stamped.received_frame < stop_frame_ && has_verb(logged.stamped.request, fires_cue))
+      throw Violation("{} took over after a later Stop or panic", describe_request(logged));
   }
 
   /// Whether the copy of a panic runs: it stops another sender's playback, or undoes nothing.
@@ -302,25 +322,28 @@ class DuplicateRules {
                                              const std::vector<Match>& matches,
                                              const std::vector<std::string>& group,
                                              bool may_take_over) const {
-    const Press* repeated_go = nullptr;
-    bool has_new_operation = presses.empty();
+    bool has_repeated_go = false;
     for (std::size_t index = 0; index < presses.size(); ++index) {
-      const auto [original, is_double_press] = matches[index];
+      const auto* original = matches[index].original;
       if (is_panic(presses[index].operation.verb) &&
           (original == nullptr || does_copy_run(*original, group, presses.size() == 1)))
         return RefusalReason::kNone;
-      if (original == nullptr && !is_double_press) {
-        has_new_operation = true;
-      } else if (presses[index].is_go() && repeated_go == nullptr) {
-        repeated_go = &presses[index];
-      }
+      has_repeated_go |= matches[index].is_repeat() && presses[index].is_go();
     }
-    if (repeated_go != nullptr && !repeated_go->logged->stamped.resolution &&
-        !is_certain(*repeated_go))
-      throw Violation("{} may be a lost GO, but its refusal names no cue",
-                      describe_request(*repeated_go->logged));
-    if (repeated_go != nullptr || !has_new_operation) return RefusalReason::kDuplicateGo;
+    if (has_repeated_go || (!presses.empty() && std::ranges::all_of(matches, &Match::is_repeat)))
+      return RefusalReason::kDuplicateGo;
     return may_take_over ? RefusalReason::kNone : RefusalReason::kConsoleNotFollowed;
+  }
+
+  /// Applies to the first repeated GO of a duplicate.
+  void check_ambiguity(const std::vector<Press>& presses, const std::vector<Match>& matches) const {
+    for (std::size_t index = 0; index < presses.size(); ++index) {
+      const Press& press = presses[index];
+      if (!matches[index].is_repeat() || !press.is_go()) continue;
+      if (press.logged->stamped.resolution || is_certain(press)) return;
+      throw Violation("{} may be a lost GO, but its refusal names no cue",
+                      describe_request(*press.logged));
+    }
   }
 
   /// Whether `duplicate` names its cue, or another press of its verb arrived within 100 ms.

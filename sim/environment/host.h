@@ -97,6 +97,7 @@ class Host final : private TickRecorder {
   [[nodiscard]] bool has_failed() const;
   [[nodiscard]] const SinkRound& get_sink_round() const { return process_->context.sink_round; }
   [[nodiscard]] const HostTable& get_hosts() const { return process_->context.hosts; }
+  [[nodiscard]] const Voter& get_voter() const { return *process_->voter; }
   [[nodiscard]] bool is_replaced() const { return get_hosts().is_replaced(id_, get_incarnation()); }
   /// Whether this process sends the messages for the node of `peer` to that host.
   [[nodiscard]] bool has_route_to(const Host& peer) const {

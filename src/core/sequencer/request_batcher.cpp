@@ -67,10 +67,8 @@ bool RequestBatcher::is_batch_due(LogIndex release_index, const ClockEstimator& 
   const auto& frame_rate = context_.rig.frame_rate;
   const auto frame = frame_rate.get_frame_at(clock.to_show_time(context_.now));
   const auto frame_start = clock.to_local_time(frame_rate.get_frame_start(frame));
-  const auto round_trip = context_.rig.voter_count == 1
-                              ? Duration()
-                              : std::min(context_.round_trip, frame_rate.get_period() / 6);
-  const bool is_forwarded = context_.check_deadline(frame_start + (2 * round_trip));
+  const auto round_trip = get_round_trip();
+  const bool is_forwarded = is_previous_frame_forwarded(clock);
   const auto is_earlier = [&](const ForwardedRequests& requests) {
     // A queued request that has missed its lead is stamped like one of the present frame.
     return requests.received_frame < frame &&
@@ -89,6 +87,28 @@ bool RequestBatcher::is_batch_due(LogIndex release_index, const ClockEstimator& 
   const auto later = std::ranges::stable_partition(queued_requests_, is_earlier);
   due_count_ = queued_requests_.size() - (is_forwarded ? 0 : later.size());
   return true;
+}
+
+Duration RequestBatcher::get_round_trip() const {
+  return context_.rig.voter_count == 1
+             ? Duration()
+             : std::min(context_.round_trip, context_.rig.frame_rate.get_period() / 6);
+}
+
+bool RequestBatcher::is_previous_frame_forwarded(const ClockEstimator& clock) {
+  const auto& frame_rate = context_.rig.frame_rate;
+  const auto frame = frame_rate.get_frame_at(clock.to_show_time(context_.now));
+  return context_.check_deadline(clock.to_local_time(frame_rate.get_frame_start(frame)) +
+                                 (2 * get_round_trip()));
+}
+
+bool RequestBatcher::is_previous_frame_stamped(const ClockEstimator& clock) {
+  const auto frame = context_.rig.frame_rate.get_frame_at(clock.to_show_time(context_.now));
+  return is_previous_frame_forwarded(clock) &&
+         (last_batch_time_ == context_.now ||
+          std::ranges::none_of(queued_requests_, [&](const ForwardedRequests& requests) {
+            return requests.received_frame < frame;
+          }));
 }
 
 bool RequestBatcher::is_gap_over() {

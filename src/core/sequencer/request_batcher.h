@@ -23,11 +23,17 @@ class RequestBatcher {
   /// Passes each message of the batch to `stamp`, which returns the number of its actions.
   void take_batch(const std::function<std::size_t(const ForwardedRequests&)>& stamp);
 
+  /// Whether a request that gets the present frame defers none of the previous frame. So that a
+  /// backlog cannot starve the caller, it is also true directly after a batch.
+  [[nodiscard]] bool is_previous_frame_stamped(const ClockEstimator& clock);
   [[nodiscard]] bool has_request_before(ShowFrame frame) const {
     return !queued_requests_.empty() && queued_requests_.front().received_frame < frame;
   }
 
  private:
+  [[nodiscard]] Duration get_round_trip() const;
+  /// Whether the other voters have had the time to forward the requests of the previous frame.
+  [[nodiscard]] bool is_previous_frame_forwarded(const ClockEstimator& clock);
   [[nodiscard]] bool is_gap_over();
 
   NodeContext& context_;

@@ -129,7 +129,9 @@ void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters,
     const auto inputs = get_stamp_inputs();
     batcher_.take_batch([&](const auto& requests) { return stamp_requests(requests, inputs); });
   }
-  if (is_accepting() && !takeover_queue_.empty()) takeover_queue_.poll(get_stamp_inputs());
+  if (is_accepting() && !takeover_queue_.empty() &&
+      batcher_.is_previous_frame_stamped(*clock_.get_estimate()))
+    takeover_queue_.poll(get_stamp_inputs());
   coordinator_.poll(commit_index, healthy_voters, sink_evidence);
 }
 

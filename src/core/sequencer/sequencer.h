@@ -35,6 +35,7 @@ class Sequencer {
   [[nodiscard]] bool is_accepting() const { return coordinator_.is_accepting(); }
   /// Until the sink's first report, requests wait in the queue.
   [[nodiscard]] bool is_starting() const { return coordinator_.is_starting(); }
+  [[nodiscard]] const TakeoverQueue& get_takeover_queue() const { return takeover_queue_; }
 
  private:
   [[nodiscard]] StampInputs get_stamp_inputs() const;

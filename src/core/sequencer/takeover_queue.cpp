@@ -1,5 +1,7 @@
 #include "sequencer/takeover_queue.h"
 
+#include "sequencer/panic_order.h"
+
 namespace cuelock {
 namespace {
 
@@ -8,13 +10,18 @@ constexpr std::size_t kMaxTakeoverQueueSize = 256;
 
 }  // namespace
 
+bool TakeoverQueue::has_request(const Request& request) const {
+  const auto entry = queues_.find(request.console);
+  return entry != queues_.end() && std::ranges::any_of(entry->second, [&](const auto& held) {
+           return held.request.request_id == request.request_id;
+         });
+}
+
 void TakeoverQueue::add_request(Request request, ForwardedRequests source,
                                 const StampInputs& inputs) {
+  if (has_request(request)) return;
   const auto entry = queues_.try_emplace(request.console).first;
   auto& queue = entry->second;
-  if (std::ranges::any_of(
-          queue, [&](const auto& held) { return held.request.request_id == request.request_id; }))
-    return;
   context_.record_event("console_request_held");
   const bool may_wait = !has_verb(request, is_panic) && queue.size() < kMaxTakeoverQueueSize;
   source.payloads.clear();
@@ -59,7 +66,7 @@ void TakeoverQueue::append_requests(Queue& queue, bool may_wait, const StampInpu
   const auto precedes_stop = [&](const HeldRequest& held) {
     return held.source.received_frame <
                inputs.state_machine.get_state().console_filter.get_stop_frame() &&
-           starts_playback(held.request);
+           is_ended_by_panic(held.request);
   };
   // The number of requests at the front that precede a copy.
   std::ptrdiff_t passed_count = 0;

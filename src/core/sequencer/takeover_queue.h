@@ -34,6 +34,7 @@ class TakeoverQueue {
   [[nodiscard]] bool has_console(const std::string& console) const {
     return queues_.contains(console);
   }
+  [[nodiscard]] bool has_request(const Request& request) const;
   void add_request(Request request, ForwardedRequests source, const StampInputs& inputs);
   /// Appends the requests that are decided.
   void poll(const StampInputs& inputs);

@@ -59,6 +59,9 @@ class Voter final : public Node {
   [[nodiscard]] const Log& get_log() const { return log_; }
   [[nodiscard]] const VoterStateMachine& get_state_machine() const { return state_machine_; }
   [[nodiscard]] const SnapshotBuilder& get_snapshots() const { return snapshots_; }
+  [[nodiscard]] bool is_waiting_for_takeover(const Request& request) const {
+    return sequencer_ && sequencer_->get_takeover_queue().has_request(request);
+  }
   [[nodiscard]] LogIndex get_last_index() const { return log_.get_last_index(); }
   [[nodiscard]] std::optional<Duration> get_clock_error() const { return clock_.get_error(); }
   [[nodiscard]] std::optional<ShowTime> get_show_time(LocalTime time) const {

@@ -129,6 +129,36 @@ TEST_F(ConsoleTakeoverTest, GoBehindAnotherWaitingCommandDoesNotUndoAStop) {
   EXPECT_EQ(get_show_status().skipped_command.value().reply.cue_number, "2");
 }
 
+TEST_F(ConsoleTakeoverTest, WaitingGoWithATimeTagDoesNotUndoAStop) {
+  auto go = make_transport(kGo, "2", "backup");
+  go.at_frame = first_frame_ + 3;
+  submit_request(go);
+  advance_time(100ms);
+  submit_verb("other", kStop);
+  EXPECT_THAT(list_final_cues(), ElementsAre("1"));
+}
+
+TEST_F(ConsoleTakeoverTest, TakeoverDoesNotDeferACueFromTheEndOfThePreviousFrame) {
+  cluster_->get_network().add_fault(nodes_, nodes_, {.fixed_delay = 700us});
+  // The leader measures the new round trip.
+  advance_time(3s);
+  first_frame_ = wait_for_reply(submit_verb("main", kGo, "2")).assigned_frame;
+  const auto& go = submit_verb("backup", kGo, "3");
+  for (auto frame = first_frame_ + 3; !go.reply; ++frame) {
+    const auto frame_start = cluster_->get_rig().frame_rate.get_frame_start(frame);
+    advance_time(frame_start - 200us - cluster_->get_show_time(cluster_->get_time()));
+    ASSERT_THAT(send_request(make_cue(), backup_voter_), is_on_time());
+  }
+  EXPECT_THAT(*go.reply, is_acknowledged());
+}
+
+TEST_F(ConsoleTakeoverTest, FadeWaitsWithACommandThatCannotTakeOver) {
+  const auto& fade = submit_fade("backup", 8);
+  submit_verb("backup", kGo, "2");
+  EXPECT_GE(wait_for_reply(fade).assigned_frame - first_frame_, 30);
+  EXPECT_THAT(list_final_cues(), ElementsAre("1", "2"));
+}
+
 TEST_F(ConsoleTakeoverTest, GoIsOnTimeIfTheMainDeskFailsDuringASampledFade) {
   submit_verb("backup", kGo, "1");
   submit_fade("main", 9);
