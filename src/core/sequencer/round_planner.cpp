@@ -58,7 +58,7 @@ bool is_lost(const SinkMember& member, const RoundInputs& inputs) {
   if (inputs.hosts.is_replaced(member.sink, member.id)) return true;
   const auto& row = inputs.reports.get_row(member.sink);
   if (is_suspect(member.sink, inputs) &&
-      (inputs.evidence.is_forced ||
+      (row.time < inputs.evidence.force_time ||
        (inputs.now - std::max(row.time, row.hold_time) > kColdStartTimeout &&
         is_cold_start(inputs))))
     return true;

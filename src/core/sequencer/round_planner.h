@@ -11,8 +11,8 @@ namespace cuelock {
 struct SinkEvidence {
   /// SinkMonitor::get_verdict.
   SinkObservation verdict;
-  /// The operator has forced recovery, and thereby declared the silent sinks off air.
-  bool is_forced = false;
+  /// Of a recent forced recovery, which declares the sinks off air that have been silent since.
+  LocalTime force_time = kDistantPast;
   std::uint64_t unsteady_sinks = 0;
 };
 

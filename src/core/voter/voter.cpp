@@ -232,10 +232,11 @@ void Voter::process_requests() {
   level_replicator_.poll(raft_.get_reply_timeout());
   if (sequencer_) {
     sequencer_->chase_timecode(timecode_);
-    sequencer_->poll(raft_.get_commit_index(), raft_.get_healthy_voters(),
-                     gateway_.get_outage_starts(),
-                     {sink_monitor_.get_verdict(), context_.now < forced_until_,
-                      sink_monitor_.find_unsteady_sinks()});
+    sequencer_->poll(
+        raft_.get_commit_index(), raft_.get_healthy_voters(), gateway_.get_outage_starts(),
+        {sink_monitor_.get_verdict(),
+         context_.now < forced_until_ ? forced_until_ - kForcedRecoveryWindow : kDistantPast,
+         sink_monitor_.find_unsteady_sinks()});
   }
   advance_snapshot();
   store_snapshot();
