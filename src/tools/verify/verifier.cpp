@@ -1,11 +1,13 @@
 #include "verify/verifier.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "verify/checks/history_checks.h"
 #include "verify/checks/log_checks.h"
 #include "verify/performances.h"
+#include "wire/operation_codec.h"
 
 namespace cuelock {
 namespace {
@@ -15,11 +17,33 @@ constexpr Duration kMaxFirstTickDelay = 1s;
 /// A time service slews the clock of the recording, but not the show clock.
 constexpr Duration kMaxOriginDrift = 2ms;
 
+std::vector<std::size_t> list_abandoned_pairs(const SinkRound& round, const Rig& rig) {
+  std::vector<std::size_t> pairs(round.epochs.size());
+  std::iota(pairs.begin(), pairs.end(), 0);
+  for (const SinkMember& member : round.members) std::erase(pairs, rig.get_pair(member.sink));
+  return pairs;
+}
+
+std::deque<std::pair<LogIndex, Reschedule>> list_abandoning_rounds(const VerifierInput& evidence) {
+  std::deque<std::pair<LogIndex, Reschedule>> rounds;
+  if (!evidence.rig.has_sink_pairs()) return rounds;
+  const Log& log = verify::select_authoritative_log(evidence.logs);
+  for (LogIndex index(1); index <= log.get_last_index(); ++index) {
+    const Operation operation = decode_entry(log.get_entry(index));
+    const auto* reschedule = std::get_if<Reschedule>(&operation);
+    if (reschedule != nullptr && reschedule->sinks &&
+        !list_abandoned_pairs(*reschedule->sinks, evidence.rig).empty())
+      rounds.emplace_back(index, *reschedule);
+  }
+  return rounds;
+}
+
 }  // namespace
 
 Verifier::Verifier(VerifierInput evidence)
     : evidence_(std::move(evidence)),
       report_{.performances = verify::list_performances(evidence_.logs)},
+      abandoning_rounds_(list_abandoning_rounds(evidence_)),
       interpreter_(verify::select_authoritative_log(evidence_.logs), report_) {}
 
 Result<RecordedPerformance> Verifier::select_performance(std::int64_t number) {
@@ -58,15 +82,18 @@ void Verifier::check_displayed_tick(DisplayedTick displayed) {
 
 void Verifier::blank_abandoned_pairs(DisplayedTick& displayed) {
   const Rig& rig = evidence_.rig;
-  const auto& rounds = interpreter_.get_sink_rounds();
-  for (; scanned_round_count_ < rounds.size(); ++scanned_round_count_) {
-    const SinkRound& round = rounds[scanned_round_count_].round;
-    for (std::size_t pair = 0; pair < round.epochs.size(); ++pair) {
-      if (std::ranges::none_of(round.members, [&](const SinkMember& member) {
-            return rig.get_pair(member.sink) == pair;
-          }))
-        abandoned_epochs_[pair] = round.epochs[pair];
-    }
+  for (; !abandoning_rounds_.empty(); abandoning_rounds_.pop_front()) {
+    const auto& [index, reschedule] = abandoning_rounds_.front();
+    const SinkRound& round = reschedule.sinks.value();
+    const LogIndex release_index = displayed.tick.release_index;
+    // No other pair may be presenting, so that no tick has the round's release. Its frames are
+    // comparable only within an era.
+    const bool is_due = release_index >= round.release.index && round.era != round.position &&
+                        reschedule.decision_frame > ShowFrame() &&
+                        displayed.tick.tick >= reschedule.frame;
+    if (release_index < index && !is_due) break;
+    for (const auto pair : list_abandoned_pairs(round, rig))
+      abandoned_epochs_[pair] = round.epochs[pair];
   }
   for (SinkTick& output : displayed.outputs) {
     if (output.tick.sink_epoch >= abandoned_epochs_[rig.get_pair(output.sink)]) continue;

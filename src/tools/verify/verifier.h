@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "model/frame_record.h"
 #include "verify/checks/request_reuse_checks.h"
 #include "verify/checks/tick_checker.h"
@@ -53,9 +55,10 @@ class Verifier {
   ShowFrame last_tick_;
   LocalTime last_tick_time_;
   std::vector<verify::SinkClock> sink_clocks_;
-  /// By pair: its epoch in the last released round in which it had no member.
+  /// By pair: its epoch in the last effective round in which it had no member.
   std::map<std::size_t, SinkEpoch> abandoned_epochs_;
-  std::size_t scanned_round_count_ = 0;
+  /// The later rounds in which a pair has no member.
+  std::deque<std::pair<LogIndex, Reschedule>> abandoning_rounds_;
   verify::LogInterpreter interpreter_;
   verify::TickChecker tick_checker_{evidence_, interpreter_, report_};
 };
