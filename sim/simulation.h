@@ -77,7 +77,7 @@ class Simulation final : private Observer {
   TimingChecker timing_checker_{cluster_};
   TakeoverChecker takeover_checker_{cluster_, timing_checker_};
   MemberChecker member_checker_{cluster_};
-  DisplayChecker display_checker_{cluster_, member_checker_};
+  DisplayChecker display_checker_{cluster_, member_checker_, timing_checker_};
   MuteChecker mute_checker_{cluster_};
   PressChecker press_checker_{cluster_};
   FaderChecker fader_checker_{cluster_};

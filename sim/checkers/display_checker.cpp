@@ -13,8 +13,9 @@ constexpr Duration kRenderAgainDuration = 2ms;
 
 }  // namespace
 
-DisplayChecker::DisplayChecker(Cluster& cluster, const MemberChecker& members)
-    : cluster_(cluster), rig_(cluster.get_rig()), members_(members) {
+DisplayChecker::DisplayChecker(Cluster& cluster, const MemberChecker& members,
+                               const TimingChecker& timing)
+    : cluster_(cluster), rig_(cluster.get_rig()), members_(members), timing_(timing) {
   if (!rig_.has_sink_pairs()) return;
   failure_domains_.push_back(cluster.get_voters());
   for (std::size_t rack = 0; rack < kRackCount; ++rack) {
@@ -56,8 +57,8 @@ GlobalTime DisplayChecker::get_fault_end(const NodeList& nodes) const {
 }
 
 GlobalTime DisplayChecker::get_player_fault_end(NodeId player, NodeId sink) const {
-  return std::max(get_fault_end({player, sink}),
-                  cluster_.get_host(player).get_media().get_fault_end());
+  return std::max({get_fault_end({player, sink}), timing_.get_unserved_time(player),
+                   cluster_.get_host(player).get_media().get_fault_end()});
 }
 
 bool DisplayChecker::contains_every_fault(const NodeList& domain) const {
@@ -77,7 +78,22 @@ bool DisplayChecker::is_presenter(NodeId sink) const {
                       members_.get_interrupting_round());
 }
 
+bool DisplayChecker::is_dismissed(NodeId sink, const SinkRound& round) const {
+  if (round.find_member(sink) != nullptr ||
+      round.find_member(rig_.get_partner_sink(sink)) != nullptr)
+    return false;
+  auto surfaces = rig_.get_pair_surfaces(rig_.get_pair(sink));
+  if (const auto leader = cluster_.find_leader())
+    surfaces = surfaces - cluster_.get_host(*leader).get_status().out_of_service;
+  return std::ranges::all_of(surfaces.to_vector(),
+                             [&](SurfaceId id) { return rig_.surfaces[id.value].optional; });
+}
+
 void DisplayChecker::observe_member_marker(NodeId sink, const MemberMarker& marker) {
+  if (marker.round.position != LogPosition() && is_dismissed(sink, marker.round)) {
+    for (const auto excluded : rig_.list_pair_sinks(rig_.get_pair(sink)))
+      sinks_.at(excluded).dismissal_time = cluster_.get_time();
+  }
   auto& history = sinks_.at(sink);
   const auto frame = std::exchange(history.doubt_frame, marker.state.doubts.find_first_frame());
   if (!frame || frame == history.doubt_frame || history.is_in_doubt) return;
@@ -161,7 +177,12 @@ void DisplayChecker::check_blank(SurfaceId surface, ShowFrame tick, GlobalTime s
       const auto survivors = exclude_nodes(sinks, domain);
       const auto is_excused = [&](NodeId sink) {
         const auto& history = sinks_.at(sink);
-        return !is_connected(sink) ||
+        auto nodes = cluster_.get_voters();
+        nodes.push_back(sink);
+        // The leader ends the picture of such a pair if it does not hear it, so that cues can run.
+        const bool is_dismissed_by_fault =
+            history.dismissal_time > quiet_time_ && start < get_fault_end(nodes) + kCatchUpTimeout;
+        return !is_connected(sink) || is_dismissed_by_fault ||
                (excusable_doubt > Duration() && start < history.doubt_start + excusable_doubt &&
                 start < history.doubt_end + kRoundChangeDuration);
       };

@@ -8,7 +8,7 @@ namespace cuelock::sim {
 /// With sink pairs, decides whether a display may be blank, and how long a sink may be in doubt.
 class DisplayChecker final : public Observer {
  public:
-  DisplayChecker(Cluster& cluster, const MemberChecker& members);
+  DisplayChecker(Cluster& cluster, const MemberChecker& members, const TimingChecker& timing);
 
   void observe_member_marker(NodeId sink, const MemberMarker& marker) override;
   void observe_sink_tick(NodeId sink, const ClosedTick& tick) override;
@@ -27,12 +27,17 @@ class DisplayChecker final : public Observer {
     bool is_in_doubt = false;
     /// The earliest frame of its undecided entries.
     std::optional<ShowFrame> doubt_frame;
+    /// When it last adopted a round that has no member of its pair, which no surface requires.
+    GlobalTime dismissal_time{-kForever};
   };
 
   /// Tracks `quiet_time_`, and treats a lack of ticks as blank ticks.
   void poll();
   void check_blank(SurfaceId surface, ShowFrame tick, GlobalTime start) const;
   void check_doubt(NodeId sink) const;
+  /// Whether `round` has no member of the pair of `sink`, and its surfaces are all optional or out
+  /// of service.
+  [[nodiscard]] bool is_dismissed(NodeId sink, const SinkRound& round) const;
   /// Whether `sink` is a member that has presented since it joined and since the last interruption.
   [[nodiscard]] bool is_presenter(NodeId sink) const;
   /// Since when the processes of `nodes` and the links between them have had no fault.
@@ -45,6 +50,7 @@ class DisplayChecker final : public Observer {
   Cluster& cluster_;
   const Rig& rig_;
   const MemberChecker& members_;
+  const TimingChecker& timing_;
   /// The groups of voters and sinks whose failure no display may show.
   std::vector<NodeList> failure_domains_;
   std::map<NodeId, SinkHistory> sinks_;

@@ -1,15 +1,11 @@
 #include "sim/checkers/hold_checker.h"
 
-#include <numeric>
 #include <ranges>
 
 #include "wire/operation_codec.h"
 
 namespace cuelock::sim {
 namespace {
-
-/// The arbiter of sink pairs may use a member's permission until it closes the round.
-constexpr Duration kMaxPermissionAge = 50ms;
 
 bool needs_hold(const StampedRequest& stamped, SurfaceId surface) {
   const auto* cue = stamped.get_plain_cue();
@@ -30,9 +26,17 @@ HoldChecker::HoldChecker(Cluster& cluster)
 void HoldChecker::observe_member_marker(NodeId sink, const MemberMarker& marker) {
   const auto& round = marker.round;
   if (round.position < round_) return;
-  // The proposals that the round has not released are void.
-  if (std::exchange(round_, round.position) != round.position)
+  // The proposals and permissions that the round has not released are void.
+  if (std::exchange(round_, round.position) != round.position) {
     releases_.erase(releases_.upper_bound(round.release.index), releases_.end());
+    permitting_surfaces_.erase(permitting_surfaces_.upper_bound(round.release.index),
+                               permitting_surfaces_.end());
+    for (auto& entry : members_) entry.second.held_index = {};
+  }
+  // A sole member holds and releases in one step.
+  auto& member = members_[sink];
+  const auto previous_index = std::exchange(member.held_index, marker.state.held.index);
+  add_permissions(member, std::max(previous_index, round.release.index));
   if (sink != round.arbiter || marker.state.proposal <= round.release) return;
   const auto index = marker.state.proposal.index;
   releases_.try_emplace(
@@ -55,29 +59,31 @@ void HoldChecker::observe_message(NodeId sender, NodeId /*destination*/, const M
   }
 }
 
+void HoldChecker::add_permissions(const Member& member, LogIndex previous_index) {
+  for (auto index = previous_index + 1; index <= member.held_index; ++index)
+    permitting_surfaces_[index] = permitting_surfaces_[index] | member.presented_surfaces;
+}
+
 void HoldChecker::observe_sink_tick(NodeId sink, const ClosedTick& tick) {
-  auto& recent = recent_presentations_[sink];
-  recent.push_back(find_presented_surfaces(rig_, tick));
-  if (!rig_.has_sink_pairs()
-          ? recent.size() > 1
-          : std::ssize(recent) > rig_.frame_rate.count_frames(kMaxPermissionAge) + 1)
-    recent.pop_front();
-  auto& presentations = presentations_[sink];
-  if (presentations.empty() || presentations.back().first != tick.release_index)
-    presentations.emplace_back();
-  presentations.back() = {tick.release_index, std::accumulate(recent.begin(), recent.end(),
-                                                              SurfaceSet(), std::bit_or())};
+  const auto presented = find_presented_surfaces(rig_, tick);
+  if (rig_.has_sink_pairs()) {
+    members_[sink].presented_surfaces = presented;
+    return add_permissions(members_[sink], tick.release_index);
+  }
+  if (presentations_.empty() || presentations_.back().first != tick.release_index)
+    presentations_.emplace_back();
+  presentations_.back() = {tick.release_index, presented};
 }
 
 bool HoldChecker::was_presented(SurfaceId surface, LogIndex index) const {
-  for (const auto& [sink, presentations] : presentations_) {
-    // A sink that has lost its release makes it again.
-    bool is_released = true;
-    for (const auto& [release_index, presented] : presentations | std::views::reverse) {
-      if (std::exchange(is_released, release_index >= index) && release_index < index &&
-          presented.contains(surface))
-        return true;
-    }
+  if (const auto found = permitting_surfaces_.find(index); found != permitting_surfaces_.end())
+    return found->second.contains(surface);
+  // A single sink that has lost its release makes it again.
+  bool is_released = true;
+  for (const auto& [release_index, presented] : presentations_ | std::views::reverse) {
+    if (std::exchange(is_released, release_index >= index) && release_index < index &&
+        presented.contains(surface))
+      return true;
   }
   return false;
 }

@@ -30,6 +30,15 @@ class HoldChecker final : public Observer {
     LogIndex copied_index;
   };
 
+  struct Member {
+    /// In the latest round.
+    LogIndex held_index;
+    /// On its last tick.
+    SurfaceSet presented_surfaces;
+  };
+
+  /// Covers the held entries after `previous_index`.
+  void add_permissions(const Member& member, LogIndex previous_index);
   [[nodiscard]] const Log& get_latest_log() const;
   /// Whether the entry at `index` kept its frame because a lost sink may have released it.
   [[nodiscard]] bool is_kept(LogIndex index) const;
@@ -46,10 +55,12 @@ class HoldChecker final : public Observer {
   /// By release index, as of when the sink first announced it or the arbiter proposed it.
   std::map<LogIndex, Release> releases_;
   LogPosition round_;
-  /// By sink: for each release in turn, the surfaces that could permit the next one.
-  std::map<NodeId, std::vector<std::pair<LogIndex, SurfaceSet>>> presentations_;
-  /// By sink: the surfaces presented on its last ticks.
-  std::map<NodeId, std::deque<SurfaceSet>> recent_presentations_;
+  /// With one sink: for each release in turn, the surfaces that could permit the next one.
+  std::vector<std::pair<LogIndex, SurfaceSet>> presentations_;
+  std::map<NodeId, Member> members_;
+  /// With pairs, by entry: the surfaces that a member presented on its last tick before it held the
+  /// entry in the releasing round, or from then until the release.
+  std::map<LogIndex, SurfaceSet> permitting_surfaces_;
 };
 
 }  // namespace cuelock::sim

@@ -1,6 +1,9 @@
 #include "sim/checkers/timing_checker.h"
 
 #include "sim/checkers/duplicate_checks.h"
+#include "voter/voter.h"
+#include "wire/message_codec.h"
+
 namespace cuelock::sim {
 namespace {
 
@@ -43,8 +46,17 @@ bool overlaps_refused_command(const Cluster& cluster, const Attempt& attempt) {
   });
 }
 
-LogPosition read_marked_release(Cluster& cluster) {
-  auto& disk = cluster.get_host(cluster.get_rig().get_first_sink()).get_disk();
+/// Whether a panic was sent while `attempt` was unanswered.
+bool overlaps_panic(const Cluster& cluster, const Attempt& attempt) {
+  return std::ranges::any_of(cluster.get_attempts(), [&](const Attempt& other) {
+    return other.sent_at > attempt.sent_at && has_verb(other.request, is_panic);
+  });
+}
+
+LogPosition read_marked_release(Cluster& cluster, NodeId sink) {
+  auto& disk = cluster.get_host(sink).get_disk();
+  if (cluster.get_rig().has_sink_pairs())
+    return decode_member_marker(disk.read_member_marker()).value_or(MemberMarker()).state.release;
   const auto marker = disk.read_marker().value_or(Marker());
   return {Term(marker[0]), LogIndex(marker[1])};
 }
@@ -69,7 +81,8 @@ void TimingChecker::check_recovery() const {
 
 void TimingChecker::check_readiness() const {
   if (cluster_.get_time() < handover_time_ + kHandoverTimeout) return;
-  if (sink_lacks_prefix_) throw Violation("the sink lacks old entries without a recent fault");
+  if (!restored_releases_.empty())
+    throw Violation("a sink lacks old entries without a recent fault");
   for (const NodeId node : rig_.list_voters_and_sinks()) {
     const auto status = cluster_.get_host(node).get_status();
     if (!status.ready || status.redundant != (rig_.voter_count > 1)) {
@@ -89,7 +102,6 @@ GlobalTime TimingChecker::get_player_fault_end(NodeId player) const {
 void TimingChecker::observe_tick(const ClosedTick& tick) {
   if (rig_.has_sink_pairs()) return;
   const auto now = last_tick_time_ = cluster_.get_time();
-  if (sink_lacks_prefix_) check_backfill(tick);
   const auto presented = find_presented_surfaces(rig_, tick);
   if (!presented.empty()) last_presentation_time_ = now;
   if (cluster_.get_host(rig_.get_first_sink()).get_process_fault_end() + kCatchUpTimeout > now)
@@ -104,37 +116,59 @@ void TimingChecker::observe_tick(const ClosedTick& tick) {
   }
 }
 
-bool TimingChecker::is_steady_source(NodeId source, NodeId node, Duration duration) const {
+bool TimingChecker::is_steady_source(NodeId source, NodeId node, LogPosition release,
+                                     Duration duration) const {
   // Before the first tick, only its answers to fetches show that a player lacks the entries.
   if (const auto served = served_positions_.find(source); served != served_positions_.end()) {
     const auto [position, time] = served->second;
-    if (position < restored_release_ && time + kCatchUpTimeout > cluster_.get_time()) return false;
+    if (position < release && time + kCatchUpTimeout > cluster_.get_time()) return false;
   }
   return std::max({cluster_.get_host(source).get_process_fault_end(),
                    cluster_.get_host(node).get_process_fault_end(),
                    cluster_.get_network().get_fault_end(source, node),
-                   behind_times_[source.value]}) +
+                   behind_times_[rig_.get_node_index(source)]}) +
              duration <=
          cluster_.get_time();
 }
 
-bool TimingChecker::can_fetch_from_voter(NodeId node, Duration duration) const {
-  return std::ranges::any_of(cluster_.get_voters(),
-                             [&](NodeId voter) { return is_steady_source(voter, node, duration); });
+bool TimingChecker::can_fetch(const NodeList& sources, NodeId node, LogPosition release,
+                              Duration duration) const {
+  return std::ranges::any_of(
+      sources, [&](NodeId source) { return is_steady_source(source, node, release, duration); });
 }
 
-void TimingChecker::check_backfill(const ClosedTick& tick) {
-  auto behind = rig_.list_nodes(Role::kPlayer);
+void TimingChecker::observe_sink_tick(NodeId sink, const ClosedTick& tick) {
+  const auto restored = restored_releases_.find(sink);
+  if (restored == restored_releases_.end()) return;
+  const auto release = restored->second;
+  NodeList behind;
+  for (const auto player : rig_.list_nodes(Role::kPlayer)) {
+    if (std::ranges::count(rig_.list_sinks(rig_.get_surface(player)), sink) > 0)
+      behind.push_back(player);
+  }
   for (const auto& classified : tick.records) {
     if (classified.verdict <= Verdict::kStandby) std::erase(behind, classified.player);
   }
-  for (const auto voter : cluster_.get_voters()) {
-    if (!cluster_.get_host(voter).get_disk().get_synced_log().log.contains(restored_release_))
-      behind.push_back(voter);
+  for (const auto node : rig_.list_voters_and_sinks()) {
+    if (restored_releases_.contains(node) ||
+        !cluster_.get_host(node).get_disk().get_synced_log().log.contains(release))
+      behind.push_back(node);
   }
-  for (const auto node : behind) behind_times_[node.value] = cluster_.get_time();
-  if (can_fetch_from_voter(rig_.get_first_sink(), kCatchUpTimeout))
-    throw Violation("the sink lacks old entries although a voter has them");
+  for (const auto node : behind) behind_times_[rig_.get_node_index(node)] = cluster_.get_time();
+  if (backfill_start_time_ + kCatchUpTimeout <= cluster_.get_time() &&
+      can_fetch(cluster_.get_voters(), sink, release, kCatchUpTimeout))
+    throw Violation("{} lacks old entries although a voter has them", rig_.get_node_name(sink));
+}
+
+void TimingChecker::observe_fetch(NodeId player, NodeId sink, const FetchRequest& fetch) {
+  const auto restored = restored_releases_.find(sink);
+  if (restored == restored_releases_.end() || fetch.positions.front() >= restored->second) return;
+  auto sources = exclude_nodes(rig_.list_sinks(rig_.get_surface(player)), {sink});
+  sources.push_back(rig_.get_partner(player));
+  sources.insert(sources.end(), cluster_.get_voters().begin(), cluster_.get_voters().end());
+  // Only the ticks show whether a source is behind.
+  if (!can_fetch(sources, player, restored->second, 2 * rig_.frame_rate.get_period()))
+    unserved_times_[player.value] = cluster_.get_time();
 }
 
 void TimingChecker::check_handover(NodeId leader) {
@@ -148,15 +182,24 @@ void TimingChecker::check_handover(NodeId leader) {
   cluster_.get_scheduler().schedule_task(kHandoverTimeout, [this] { check_recovery(); });
 }
 
-void TimingChecker::observe_event(NodeId node, std::string_view name) {
-  if (name == "console_request_held") hold_times_.insert(cluster_.get_time());
-  if (name == "placement_handover") check_handover(node);
-  if (!rig_.is_sink(node) || rig_.has_sink_pairs()) return;
-  if (name == "backfill_started") {
-    sink_lacks_prefix_ = true;
-    restored_release_ = read_marked_release(cluster_);
+void TimingChecker::record_held_requests(NodeId leader) {
+  const auto& host = cluster_.get_host(leader);
+  if (!host.is_running()) return;
+  for (const auto& attempt : cluster_.get_attempts()) {
+    if (!attempt.reply && host.get_voter().is_waiting_for_takeover(attempt.request))
+      hold_times_.try_emplace(attempt.id, cluster_.get_time());
   }
-  if (name == "log_backfilled") sink_lacks_prefix_ = false;
+}
+
+void TimingChecker::observe_event(NodeId node, std::string_view name) {
+  if (name == "console_request_held") record_held_requests(node);
+  if (name == "placement_handover") check_handover(node);
+  if (name == "backfill_started") {
+    restored_releases_[node] = read_marked_release(cluster_, node);
+    // A sink of a pair can resume from a player without a restart.
+    if (rig_.has_sink_pairs()) backfill_start_time_ = cluster_.get_time();
+  }
+  if (name == "log_backfilled") restored_releases_.erase(node);
 }
 
 bool TimingChecker::can_obtain_release(LogPosition release, NodeId player, GlobalTime start) const {
@@ -172,14 +215,12 @@ bool TimingChecker::can_obtain_release(LogPosition release, NodeId player, Globa
          std::ranges::any_of(cluster_.get_voters(), has_release);
 }
 
-void TimingChecker::observe_sink_start(NodeId /*sink*/, bool has_marker) {
-  if (rig_.has_sink_pairs()) return;
-  restored_release_ = {};
-  sink_lacks_prefix_ = false;
-  if (!has_marker) return;
+void TimingChecker::observe_sink_start(NodeId sink, bool has_marker) {
+  restored_releases_.erase(sink);
+  if (rig_.has_sink_pairs() || !has_marker) return;
   const auto start = cluster_.get_time();
   // The sink needs one player that has the time and the log from before the restart.
-  const auto is_source = [this, start, release = read_marked_release(cluster_),
+  const auto is_source = [this, start, release = read_marked_release(cluster_, sink),
                           last_tick_time = last_tick_time_](NodeId player) {
     return get_player_fault_end(player) + kCatchUpTimeout <= last_tick_time &&
            can_obtain_release(release, player, start);
@@ -196,15 +237,9 @@ void TimingChecker::observe_sink_start(NodeId /*sink*/, bool has_marker) {
 
 void TimingChecker::observe_message(NodeId sender, NodeId destination, const Message& message,
                                     std::optional<GlobalTime> /*arrival*/) {
-  // Only the ticks show whether a source is behind.
-  const auto tick_interval = 2 * rig_.frame_rate.get_period();
   if (const auto* fetch = std::get_if<FetchRequest>(&message);
-      fetch != nullptr && sink_lacks_prefix_ && rig_.is_sink(destination) &&
-      rig_.get_role(sender) == Role::kPlayer && fetch->positions.front() < restored_release_ &&
-      !can_fetch_from_voter(sender, tick_interval) &&
-      !is_steady_source(rig_.get_partner(sender), sender, tick_interval)) {
-    unserved_times_[sender.value] = cluster_.get_time();
-  }
+      fetch != nullptr && rig_.is_player(sender))
+    observe_fetch(sender, destination, *fetch);
   if (const auto* update = std::get_if<FeedUpdate>(&message);
       update != nullptr && rig_.get_role(sender) == Role::kPlayer) {
     served_positions_[sender] = {update->target, cluster_.get_time()};
@@ -304,15 +339,19 @@ void TimingChecker::check_cue_deadline(const Attempt& attempt) const {
     return;
   if (reply.reason == kEarlierGoRefused && overlaps_refused_command(cluster_, attempt)) return;
   if (reply.reason == kScheduleFull && exceeds_restore_limit(attempt.request)) return;
-  // `check_duplicate_gos` checks the least wait of a request that the leader has held.
-  const auto hold_time = hold_times_.lower_bound(attempt.sent_at);
+  const auto compute_due_frame = [&](Duration wait) {
+    return cluster_.get_show_frame(attempt.sent_at + kTransitAllowance + wait) + rig_.lead_frames;
+  };
+  // A request may wait only if the leader has held it before the end of its lead.
+  // `check_duplicate_gos` checks the least wait.
+  const auto hold_time = hold_times_.find(attempt.id);
   const auto wait = can_wait_for_takeover(attempt.request) && hold_time != hold_times_.end() &&
-                            *hold_time <= attempt.sent_at + kCommitTimeout
+                            cluster_.get_show_frame(hold_time->second) < compute_due_frame(0s)
                         ? kMaxTakeoverWait + (2 * rig_.frame_rate.get_period())
                         : Duration();
-  const auto due_frame = std::max(
-      reply.requested_frame,
-      cluster_.get_show_frame(attempt.sent_at + kTransitAllowance + wait) + rig_.lead_frames);
+  if (wait > Duration() && reply.reason == kCancelledByPanic && overlaps_panic(cluster_, attempt))
+    return;
+  const auto due_frame = std::max(reply.requested_frame, compute_due_frame(wait));
   if (reply.status == ReplyStatus::kAcknowledged && reply.assigned_frame <= due_frame) return;
   if (reply.reason == RefusalReason::kTooLate &&
       due_frame > reply.requested_frame + attempt.request.max_delay_frames) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 #include <unordered_map>
 
@@ -29,6 +28,8 @@ class TimingChecker final : public Observer {
   void observe_event(NodeId node, std::string_view name) override;
   void observe_request(const Attempt& attempt) override;
   void observe_reply(const Attempt& attempt) override;
+  /// A sink that resumed from a player must fetch the complete entries from a voter.
+  void observe_sink_tick(NodeId sink, const ClosedTick& tick) override;
   void observe_tick(const ClosedTick& tick) override;
 
   /// Requires that every voter and the sink report `ready` and, with several voters, `redundant`.
@@ -41,18 +42,20 @@ class TimingChecker final : public Observer {
  private:
   void schedule_readiness_check();
   void check_recovery() const;
+  void record_held_requests(NodeId leader);
   /// Each fault permits one handover to another rack. The cluster is ready again 12 ms later.
   void check_handover(NodeId leader);
-  void check_backfill(const ClosedTick& tick);
+  void observe_fetch(NodeId player, NodeId sink, const FetchRequest& fetch);
   /// A leader commits an entry as soon as it knows that a majority has synced it.
   void check_commit_index(NodeId leader, const AppendRequest& request) const;
   void check_cue_deadline(const Attempt& attempt) const;
   /// The end of the last fault of `player`, its media or its link to the sink.
   [[nodiscard]] GlobalTime get_player_fault_end(NodeId player) const;
-  /// Whether `source` has been running and connected to `node` for `duration`.
-  [[nodiscard]] bool is_steady_source(NodeId source, NodeId node, Duration duration) const;
-  /// Whether such a voter has stored the entries that the sink lacks.
-  [[nodiscard]] bool can_fetch_from_voter(NodeId node, Duration duration) const;
+  /// Whether `source` has had `release`, and been running and connected to `node`, for `duration`.
+  [[nodiscard]] bool is_steady_source(NodeId source, NodeId node, LogPosition release,
+                                      Duration duration) const;
+  [[nodiscard]] bool can_fetch(const NodeList& sources, NodeId node, LogPosition release,
+                               Duration duration) const;
   /// False if `player` has answered a fetch after `start` without `release`, has not reported it,
   /// and neither the sink's disk nor a running voter has that entry.
   [[nodiscard]] bool can_obtain_release(LogPosition release, NodeId player, GlobalTime start) const;
@@ -62,19 +65,19 @@ class TimingChecker final : public Observer {
   Cluster& cluster_;
   const Rig& rig_;
   GlobalTime handover_time_{-kForever};
-  /// When a leader held the request of a console that its group does not follow.
-  std::set<GlobalTime> hold_times_;
+  /// When a leader first held each request of a console that its group does not follow.
+  std::map<AttemptId, GlobalTime> hold_times_;
   GlobalTime last_tick_time_;
   GlobalTime last_presentation_time_;
-  /// The release that the sink restored from a player, and whether it still lacks the other
-  /// surfaces' part of the log up to there.
-  LogPosition restored_release_;
+  /// For each sink that lacks the other surfaces' part of the log: the release that it restored
+  /// from a player.
+  std::map<NodeId, LogPosition> restored_releases_;
+  GlobalTime backfill_start_time_{-kForever};
   /// The end of each player's log in its last answer to a fetch, and the time of that answer.
   std::map<NodeId, std::pair<LogPosition, GlobalTime>> served_positions_;
   /// The later of the two positions in each player's last report.
   std::map<NodeId, LogPosition> reported_positions_;
-  bool sink_lacks_prefix_ = false;
-  /// The last tick at which each voter lacked that position, or each player a good record.
+  /// The last tick at which each voter or sink lacked that release, or each player a good record.
   std::vector<GlobalTime> behind_times_ = std::vector<GlobalTime>(rig_.get_node_count());
   /// When each player last asked the sink for entries that the sink lacked for that reason.
   std::vector<GlobalTime> unserved_times_ = std::vector<GlobalTime>(rig_.get_node_count());

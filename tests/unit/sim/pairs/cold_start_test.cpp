@@ -141,6 +141,21 @@ TEST_P(WholePairLossTest, CuesResumeOnceItsSurfacesAreOutOfService) {
   EXPECT_TRUE(get_status(get_leader()).ready);
 }
 
+TEST_P(WholePairLossTest, ForcedRecoveryDeclaresOnlyTheSinksOffAirThatStaySilent) {
+  start_whole_rig();
+  const auto is_member = [&](NodeId sink) {
+    return cluster_->get_sink_round().find_member(sink) != nullptr;
+  };
+  cluster_->get_host(get_leader()).force_recovery();
+  advance_time(100ms);
+  cut_power(missing_sinks_);
+  advance_time(300ms);
+  EXPECT_TRUE(std::ranges::any_of(missing_sinks_, is_member));
+  cluster_->get_host(get_leader()).force_recovery();
+  advance_time(300ms);
+  EXPECT_TRUE(std::ranges::none_of(missing_sinks_, is_member));
+}
+
 INSTANTIATE_TEST_SUITE_P(Pair, WholePairLossTest,
                          testing::Values(MissingSinks{4, {0, 1}}, MissingSinks{4, {2, 3}},
                                          MissingSinks{6, {0, 1}}, MissingSinks{6, {4, 5}}),
@@ -201,12 +216,77 @@ TEST_F(OptionalPairTest, ReleaseOfALaterRoundStopsAnExcludedPair) {
   for (const auto sink : optional_sinks_) EXPECT_FALSE(get_status(sink).presenting);
 }
 
+TEST_F(OptionalPairTest, LongSilenceTowardTheVotersEndsThePictureUntilItIsOver) {
+  advance_time(kRecoveryTimeout);
+  drop_messages(optional_sinks_, voters_, [](const Message& /*message*/) { return true; }, 400ms);
+  EXPECT_THAT(send_request(make_cue(SurfaceSet{kSurface0})), is_acknowledged());
+  advance_time(400ms + kCatchUpTimeout);
+  EXPECT_GT(std::exchange(blank_count_, 0), 0);
+  advance_time(100ms);
+  EXPECT_EQ(blank_count_, 0);
+}
+
+/// Its second recording has the ticks of the first pair only while `has_first_pair` is set.
+class ExcludedPairRecordingTest : public OptionalPairTest {
+ protected:
+  struct Recorder final : sim::Observer {
+    void observe_sink_tick(NodeId sink, const ClosedTick& tick) override {
+      if (has_first_pair || rig.get_pair(sink) != 0) merger.add_tick({sink, tick});
+    }
+
+    Rig rig = make_rig(3, 2, 4);
+    DisplayMerger merger{rig};
+    bool has_first_pair = true;
+  };
+
+  Recorder recorder_;
+};
+
+TEST_F(ExcludedPairRecordingTest, ItsOldReleaseIsNoLateRelease) {
+  cluster_->add_observer(recorder_);
+  advance_time(100ms);
+  auto isolated_nodes = list_players(kSurface1);
+  isolated_nodes.insert(isolated_nodes.end(), optional_sinks_.begin(), optional_sinks_.end());
+  isolate_nodes(isolated_nodes, 600ms);
+  recorder_.has_first_pair = false;
+  ASSERT_THAT(send_request(make_cue(SurfaceSet{kSurface0})), is_acknowledged());
+  advance_time(200ms);
+  recorder_.has_first_pair = true;
+  advance_time(1s);
+
+  HistoryChecker checker(*cluster_);
+  while (const auto displayed = recorder_.merger.take_tick(last_tick_))
+    checker.observe_displayed_tick(*displayed);
+  checker.finish_report();
+}
+
 TEST_F(OptionalPairTest, CuesResumeWithoutAnOperatorAfterItsLoss) {
   cut_power(optional_sinks_);
   const auto reply = send_request(make_cue(SurfaceSet{kSurface0}));
   EXPECT_THAT(reply, is_acknowledged());
   EXPECT_LE(reply.assigned_frame - reply.requested_frame, 10);
   EXPECT_THAT(send_request(make_cue()), is_acknowledged());
+}
+
+using ErasedPairTest = Scenario;
+
+TEST_F(ErasedPairTest, SinkCannotServeAnotherSurfaceUntilAVoterReturns) {
+  start_cluster(make_rig(3, 2, 2));
+  EXPECT_THAT(send_request(make_cue()), is_acknowledged());
+  advance_time(100ms);
+  kill_nodes(voters_);
+  kill_nodes(sinks_);
+  kill_nodes(list_players(kSurface0));
+  get_disk(sink_).replace_content({});
+  start_nodes(list_players(kSurface0));
+  start_nodes({sink_});
+  advance_time(1s);
+  EXPECT_FALSE(get_surface_status(kSurface0).on_air.has_value());
+  EXPECT_TRUE(get_surface_status(kSurface1).on_air.has_value());
+
+  start_nodes(voters_);
+  advance_time(kRecoveryTimeout);
+  EXPECT_TRUE(get_surface_status(kSurface0).on_air.has_value());
 }
 
 }  // namespace
