@@ -109,7 +109,9 @@ void DisplayChecker::observe_sink_tick(NodeId sink, const ClosedTick& tick) {
   auto& history = sinks_.at(sink);
   if (!is_presenter(sink)) history.first_output_time = cluster_.get_time();
   history.output_round = cluster_.get_host(sink).get_sink_round().position;
-  history.output_time = cluster_.get_time();
+  const auto previous_time = std::exchange(history.output_time, cluster_.get_time());
+  if (history.output_time - previous_time > kCatchUpTimeout)
+    history.last_outage = {previous_time, history.output_time - tick.lateness};
   // Its tick is displayed, and checked, about one frame later.
   if (is_presenter(sink)) display_time_ = history.output_time;
   if (!std::exchange(history.is_in_doubt, tick.is_in_doubt) && tick.is_in_doubt)
@@ -164,9 +166,13 @@ void DisplayChecker::check_blank(SurfaceId surface, ShowFrame tick, GlobalTime s
     };
     for (const auto sink : sinks) {
       const auto& history = sinks_.at(sink);
-      // A restarted sink needs a player that has kept the time.
+      // A restarted sink needs a player that has kept the time. The ticks of an outage may be
+      // displayed only after it.
+      const auto [outage_start, outage_end] = history.last_outage;
+      const bool is_in_outage =
+          outage_start < start && start + (rig_.frame_rate.get_period() / 2) < outage_end;
       const bool has_clock = cluster_.get_host(player).get_process_fault_end() + kCatchUpTimeout <=
-                             history.output_time;
+                             (is_in_outage ? outage_start : history.output_time);
       if (is_presenter(sink) && history.first_output_time <= start && is_connected(sink) &&
           has_clock && history.doubt_end + (2 * rig_.frame_rate.get_period()) < start) {
         throw Violation("P3: tick {} is blank although {} is connected to member {}", tick.value,

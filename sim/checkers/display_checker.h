@@ -19,6 +19,8 @@ class DisplayChecker final : public Observer {
     /// The latest round at the sink's last output.
     LogPosition output_round;
     GlobalTime output_time;
+    /// The outputs before and after its last gap of over kCatchUpTimeout.
+    std::pair<GlobalTime, GlobalTime> last_outage;
     /// Its first output as a presenter.
     GlobalTime first_output_time;
     /// Of its last run of outputs in doubt.
