@@ -25,7 +25,18 @@ through an opaque one, so it is one more integer in the content hash, present on
 
 Regions in `cluster.toml` would make frames depend on a file that changes between venues. Deriving a region from a surface's rank in the action fails when a
 Go to splits the action's surfaces. So each surface gets its own `play` with a region, and the names of canvases end in the parser. An export is
-therefore longer than its source. A player renders and hashes only its region, but reads whole chunks, which is what the manifest verifies.
+therefore longer than its source.
+
+A player renders and hashes only its region. Reading only that is harder: a frame is one disk page, and the manifest verifies four frames at once.
+
+| Option | Result |
+| --- | --- |
+| Read the region's rows from the media file, with a digest per tile | Fewer bytes in `read`, but 64 system calls per chunk and the same pages from the disk. Not built. |
+| A tiled layout for some assets | It helps the first play too. But someone must mark those assets, and a surface that shows one whole needs 16 chunks of its cache. Not built. |
+| Cut the regions when the show is loaded | Players do not have the show. Not built. |
+| **Store each region as it is first played** | No stored format changes. The first play, normally a rehearsal, reads whole chunks. |
+
+A record's checksum covers the manifest's digest of its chunk, so it survives a push of other clips, and a replaced clip invalidates it.
 
 ## DMX
 

@@ -12,6 +12,7 @@
 #include "model/disk.h"
 #include "model/frame_record.h"
 #include "model/media.h"
+#include "model/region.h"
 
 namespace cuelock {
 
@@ -20,6 +21,8 @@ struct MediaPosition {
   std::int64_t frame = 0;
   /// 0 denotes Rig::media_version.
   MediaVersion version;
+  /// A MediaSource need not load the rest of the frame.
+  Region region;
   bool operator==(const MediaPosition&) const = default;
 };
 

@@ -13,17 +13,23 @@ Region make_region(std::int64_t x, std::int64_t y, std::int64_t width, std::int6
           scale_edge(x + width, canvas_width), scale_edge(y + height, canvas_height)};
 }
 
-std::string crop_frame(std::string_view frame, const Region& region) {
-  const auto side = static_cast<std::int64_t>(std::sqrt(frame.size()));
-  const auto round_down = [&](std::int64_t edge) { return edge * side / kRegionScale; };
-  const auto round_up = [&](std::int64_t edge) {
+RegionRows locate_rows(const Region& region, std::size_t frame_bytes) {
+  const auto side = static_cast<std::size_t>(std::sqrt(frame_bytes));
+  const auto round_down = [&](std::size_t edge) { return edge * side / kRegionScale; };
+  const auto round_up = [&](std::size_t edge) {
     return ((edge * side) + kRegionScale - 1) / kRegionScale;
   };
-  const auto first_column = round_down(region.left);
-  const auto column_count = round_up(region.right) - first_column;
+  return {.first_offset = (round_down(region.top) * side) + round_down(region.left),
+          .stride = side,
+          .size = round_up(region.right) - round_down(region.left),
+          .count = round_up(region.bottom) - round_down(region.top)};
+}
+
+std::string crop_frame(std::string_view frame, const Region& region) {
+  const auto rows = locate_rows(region, frame.size());
   std::string pixels;
-  for (auto row = round_down(region.top); row < round_up(region.bottom); ++row)
-    pixels += frame.substr((row * side) + first_column, column_count);
+  for (std::size_t row = 0; row < rows.count; ++row)
+    pixels += frame.substr(rows.get_offset(row), rows.size);
   return pixels;
 }
 

@@ -30,7 +30,22 @@ struct Region {
                                  std::int64_t height, std::int64_t canvas_width,
                                  std::int64_t canvas_height);
 
-/// The pixels that `region` touches, row by row. `frame` is a square with one byte per pixel.
+/// The pixels that a region touches in a frame, which is a square with one byte per pixel.
+struct RegionRows {
+  std::size_t first_offset = 0;
+  std::size_t stride = 0;
+  /// Of each row.
+  std::size_t size = 0;
+  std::size_t count = 0;
+
+  [[nodiscard]] std::size_t get_offset(std::size_t row) const {
+    return first_offset + (row * stride);
+  }
+};
+
+[[nodiscard]] RegionRows locate_rows(const Region& region, std::size_t frame_bytes);
+
+/// The pixels that `region` touches, row by row.
 [[nodiscard]] std::string crop_frame(std::string_view frame, const Region& region);
 
 }  // namespace cuelock

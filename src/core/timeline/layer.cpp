@@ -141,7 +141,7 @@ MediaPosition get_position(const Layer& layer, ShowFrame frame, MediaVersion ver
   const auto position = get_unbounded_position(layer, frame);
   return {layer.asset,
           layer.loop ? position % layer.frame_count : std::min(position, layer.frame_count - 1),
-          version};
+          version, layer.region};
 }
 
 std::int64_t get_remaining_frames(const Layer& layer, ShowFrame frame) {

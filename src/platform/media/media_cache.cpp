@@ -7,11 +7,13 @@
 
 namespace cuelock {
 
-MediaCache::MediaCache(MediaLibrary& library, Callbacks callbacks, std::size_t capacity)
+MediaCache::MediaCache(MediaLibrary& library, Callbacks callbacks,
+                       const std::filesystem::path& media_directory, std::size_t capacity)
     : library_(library),
       callbacks_(std::move(callbacks)),
       slots_(capacity),
-      table_indexes_(capacity, UINT32_MAX) {
+      table_indexes_(capacity, UINT32_MAX),
+      regions_(media_directory / kRegionsDirectoryName) {
   repairer_.post_task([] { enter_background("media-urgent", BackgroundPriority::kLow); });
   // Zeroing the buffers takes their page faults now instead of during a cue.
   for (Slot& slot : slots_) {
@@ -38,7 +40,7 @@ std::optional<std::string_view> MediaCache::request_frame(MediaPosition position
     return std::nullopt;
   }
   const auto [chunk, offset] = manifest.locate_frame(position);
-  Slot* const slot = find_or_allocate_slot(*reader, chunk);
+  Slot* const slot = find_or_allocate_slot(*reader, chunk, position.region);
   if (slot == nullptr) return std::nullopt;
   slot->last_poll = poll_number_;
   slot->request_time = now_;
@@ -49,10 +51,12 @@ std::optional<std::string_view> MediaCache::request_frame(MediaPosition position
   return std::string_view(&(*slot->bytes)[offset], kMediaFrameBytes);
 }
 
-MediaCache::Slot* MediaCache::find_or_allocate_slot(const ChunkReader& reader, ChunkId chunk) {
+MediaCache::Slot* MediaCache::find_or_allocate_slot(const ChunkReader& reader, ChunkId chunk,
+                                                    const Region& region) {
   const std::uint64_t table_index = reader.get_layout().get_table_index(chunk);
   for (std::size_t index = 0; index < table_indexes_.size(); ++index) {
-    if (table_indexes_[index] == table_index && slots_[index].version == reader.get_version()) {
+    if (table_indexes_[index] == table_index && slots_[index].version == reader.get_version() &&
+        slots_[index].region == region) {
       return &slots_[index];
     }
   }
@@ -64,13 +68,15 @@ MediaCache::Slot* MediaCache::find_or_allocate_slot(const ChunkReader& reader, C
   }
   if (oldest == nullptr) return nullptr;
   oldest->version = reader.get_version();
+  oldest->region = region;
   oldest->state = State::kEmpty;
   table_indexes_[oldest - slots_.data()] = table_index;
   return oldest;
 }
 
 void MediaCache::start_load(ChunkReader& reader, ChunkId chunk, Slot& slot) {
-  if (++inline_load_count_ <= kMaxInlineLoadsPerPoll && reader.try_read_chunk(chunk, *slot.bytes)) {
+  if (slot.region.is_whole() && ++inline_load_count_ <= kMaxInlineLoadsPerPoll &&
+      reader.try_read_chunk(chunk, *slot.bytes)) {
     slot.state = State::kValid;
     return;
   }
@@ -81,12 +87,16 @@ void MediaCache::start_load(ChunkReader& reader, ChunkId chunk, Slot& slot) {
 }
 
 void MediaCache::load_in_background(ChunkReader& reader, ChunkId chunk, Slot& slot) {
+  const auto read_slot = [&] {
+    return slot.region.is_whole() ? reader.read_chunk(chunk, *slot.bytes)
+                                  : regions_.read_region(reader, chunk, slot.region, *slot.bytes);
+  };
   const LocalTime start = read_monotonic_clock();
   if (previous_poll_time_.load() - slot.request_time.load() > kRequestLifetime) {
     // Its frames have passed during a stall, and loading it would delay the current ones.
     slot.state = State::kEmpty;
     has_unannounced_chunk_ = true;
-  } else if (const Result<> result = reader.read_chunk(chunk, *slot.bytes)) {
+  } else if (const Result<> result = read_slot()) {
     slot.state = State::kValid;
     has_unannounced_chunk_ = true;
     callbacks_.report_latency(read_monotonic_clock() - start);

@@ -7,13 +7,14 @@
 #include <vector>
 
 #include "media/media_library.h"
+#include "media/region_store.h"
 #include "model/devices.h"
 #include "system/worker_thread.h"
 
 namespace cuelock {
 
 /// A least-recently-used cache of verified chunks, for use by one thread. A miss that the page
-/// cache can serve is loaded at once; any other goes to a loader thread.
+/// cache can serve is loaded at once; any other, and any of a region, goes to a loader thread.
 class MediaCache final : public MediaSource {
  public:
   /// 2 MiB.
@@ -38,7 +39,8 @@ class MediaCache final : public MediaSource {
   };
 
   /// `capacity` is in chunks.
-  MediaCache(MediaLibrary& library, Callbacks callbacks, std::size_t capacity = kDefaultCapacity);
+  MediaCache(MediaLibrary& library, Callbacks callbacks,
+             const std::filesystem::path& media_directory, std::size_t capacity = kDefaultCapacity);
   ~MediaCache() override { stopping_ = true; }
 
   /// The host calls this before each poll of the player. Chunks requested since the last call are
@@ -59,13 +61,15 @@ class MediaCache final : public MediaSource {
     std::atomic<LocalTime> request_time;
 
     MediaVersion version;
+    /// The valid part of each frame in `bytes`.
+    Region region;
     std::uint64_t last_poll = 0;
     LocalTime retry_time;
     std::unique_ptr<ChunkBuffer> bytes;
   };
 
   /// Returns null if every slot is loading or was used in this poll.
-  Slot* find_or_allocate_slot(const ChunkReader& reader, ChunkId chunk);
+  Slot* find_or_allocate_slot(const ChunkReader& reader, ChunkId chunk, const Region& region);
   void start_load(ChunkReader& reader, ChunkId chunk, Slot& slot);
   void load_in_background(ChunkReader& reader, ChunkId chunk, Slot& slot);
   void repair_in_background(ChunkReader& reader, ChunkId chunk, Slot& slot);
@@ -86,6 +90,7 @@ class MediaCache final : public MediaSource {
   // Used only by the loader thread.
   bool has_unannounced_chunk_ = false;
   std::set<std::pair<MediaVersion, AssetId>> logged_assets_;
+  RegionStore regions_;
 
   WorkerThread repairer_{"media-urgent"};
   WorkerThread loader_{"media-loader"};

@@ -56,7 +56,7 @@ Result<> run_player(const ClusterConfig& config, NodeId id, const EndpointResolv
   set_thread_priority(Priority::kPlayer);
   MediaSupervisor supervisor(config, id, make_peer_network(config, id, resolver), budget, library,
                              loop.make_waker());
-  MediaCache media(library, supervisor.make_cache_callbacks());
+  MediaCache media(library, supervisor.make_cache_callbacks(), config.get_node(id).media_directory);
 
   MarkerFile marker(get_player_marker_path(config, config.get_node(id)));
   Player player(loop.get_context(), media, renderer, get_render_offset(config, id), &marker);

@@ -47,6 +47,8 @@ def test_frames_follow_canvases_crossfades_masters_and_a_timed_panic(cluster_dir
         operator.expect_play(frame, 1, duration_frames=20)
         operator.cluster.wait_for_frame(frame + 4)
 
+        assert list(cluster_directory.glob("**/.regions/0-333333-0-666666-1000000"))
+
         run_action(operator, "level", layer="master", level=0.5, surfaces=["surface-1"])
         run_action(operator, "level", layer="master", level=0, surfaces=["surface-2"])
         run_action(operator, "stop", duration_frames=30)

@@ -20,7 +20,7 @@ class MediaCacheTest : public MediaFixture {
     cache.emplace(library,
                   MediaCache::Callbacks{[this] { loaded.notify(); }, [](Duration) {},
                                         std::bind_front(&MediaCacheTest::repair_chunk, this)},
-                  capacity);
+                  directory.get_path(), capacity);
   }
 
   /// Restores kShortAsset, and fails for any other asset.
@@ -55,6 +55,21 @@ TEST_F(MediaCacheTest, ReturnsTheFileContentUnderEviction) {
   }
 }
 
+TEST_F(MediaCacheTest, ServesAStoredRegionButNoOtherPartOfItsChunk) {
+  const MediaPosition whole{kLongAsset, 5};
+  MediaPosition left = whole;
+  left.region = make_region(0, 0, 1, 1, 2, 1);
+  const std::string frame = read_frame(kLongAsset, 5);
+  create_cache(4);
+  wait_for_frame(left);
+  create_cache(4);
+  const auto hidden_path = directory.get_path() / "hidden";
+  std::filesystem::rename(get_path(kLongAsset), hidden_path);
+  EXPECT_EQ(crop_frame(wait_for_frame(left), left.region), crop_frame(frame, left.region));
+  std::filesystem::rename(hidden_path, get_path(kLongAsset));
+  EXPECT_EQ(wait_for_frame(whole), frame);
+}
+
 TEST_F(MediaCacheTest, EvictsTheLeastRecentlyUsedChunk) {
   create_cache(2);
   for (const std::size_t chunk_index : {0, 1, 0, 2}) {
@@ -77,7 +92,8 @@ TEST_F(MediaCacheTest, SkipsQueuedChunksThatAreNoLongerRequested) {
     stall_end.wait();
   };
   // The files are not open, so a chunk of each asset goes to the loader.
-  cache.emplace(library, MediaCache::Callbacks{[this] { loaded.notify(); }, stall_first_load});
+  cache.emplace(library, MediaCache::Callbacks{[this] { loaded.notify(); }, stall_first_load},
+                directory.get_path());
   cache->begin_poll(LocalTime());
   // The loader may finish the read before the request returns, but only the loader stalls.
   cache->request_frame({kShortAsset, 0});

@@ -28,7 +28,7 @@ struct TestPlayer {
         resolver(config),
         supervisor(config, id, make_peer_network(config, id, resolver), budget, library,
                    [this] { changed.notify(); }),
-        cache(library, supervisor.make_cache_callbacks()) {}
+        cache(library, supervisor.make_cache_callbacks(), config.get_node(id).media_directory) {}
 
   void wait_until(const std::function<bool()>& condition) {
     while (!condition()) {
