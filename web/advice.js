@@ -1,5 +1,7 @@
 // The messages of the cluster suit a shell. These name the page's buttons and the machines instead.
 
+import { isWorkingSink } from "./cluster_connection.js";
+
 /** @param {NodeAddress[]} nodes */
 function formatMachines(nodes) {
   return nodes.map(({ name, http_url }) => `${name} (${new URL(http_url).hostname})`).join(", ");
@@ -15,11 +17,10 @@ function formatIdlePlayers(status, rig, isAffected) {
   return names.slice(0, 4).join(", ") + (names.length > 4 ? ` and ${names.length - 4} more` : "");
 }
 
-/** @param {Status} status @param {Rig} rig */
-function adviseVoterStart(status, rig) {
-  const voters = rig.voters.filter(
-    ({ name }) => name !== status.node && !status.healthy_voters.includes(name),
-  );
+/** @param {Status} status @param {Rig} rig @param {Status[]} nodeStatuses */
+function adviseVoterStart(status, rig, nodeStatuses) {
+  const workingNames = status.leader ? status.healthy_voters : nodeStatuses.map(({ node }) => node);
+  const voters = rig.voters.filter(({ name }) => !workingNames.includes(name));
   return voters.length > 0 ? `Check and start ${formatMachines(voters)}.` : "";
 }
 
@@ -31,15 +32,26 @@ export function adviseSinkStart(status, rig) {
   return sinks.length > 0 ? `Check and start ${formatMachines(sinks)}.` : "";
 }
 
-/** @type {Record<string, (status: Status, rig: Rig) => string>} */
+/** @param {Status} status @param {Rig} rig */
+function adviseDarkSurfaces(status, rig) {
+  // Only a working sink knows whether the players of its surfaces run.
+  const workingSinks = status.sinks.filter(({ name }) => isWorkingSink(status, name));
+  const blankNames = workingSinks.flatMap(({ blank_surfaces }) => blank_surfaces);
+  const players = formatIdlePlayers(
+    status,
+    rig,
+    ({ name, dark, on_air }) => dark && (on_air !== null || blankNames.includes(name)),
+  );
+  return `Start ${players || "a sink of that pair"}, or select the surface and press Out of service.`;
+}
+
+/** @type {Record<string, (status: Status, rig: Rig, nodeStatuses: Status[]) => string>} */
 const ADVICE_BY_CODE = {
   no_quorum: adviseVoterStart,
   voter_unhealthy: adviseVoterStart,
   sink_down: adviseSinkStart,
   sink_unreachable: adviseSinkStart,
-  surface_dark: (status, rig) =>
-    `Start ${formatIdlePlayers(status, rig, ({ dark }) => dark)}, or select the surface and ` +
-    "press Out of service.",
+  surface_dark: adviseDarkSurfaces,
   muted: () => "Then press Restore outputs.",
   muted_order_unknown: () => "Check what is playing, then press Restore outputs.",
   sink_feed_stalled: () => "Check the MTU of its network link.",
@@ -63,7 +75,13 @@ export function removeShellAdvice(message) {
     .join(" ");
 }
 
-/** @param {{code: string, message: string}} alarm @param {Status} status @param {Rig} rig */
-export function describeAlarm({ code, message }, status, rig) {
-  return `${removeShellAdvice(message)} ${ADVICE_BY_CODE[code]?.(status, rig) ?? ""}`.trim();
+/**
+ * @param {{code: string, message: string}} alarm
+ * @param {Status} status
+ * @param {Rig} rig
+ * @param {Status[]} nodeStatuses Of the nodes that answer this page.
+ */
+export function describeAlarm({ code, message }, status, rig, nodeStatuses) {
+  const advice = ADVICE_BY_CODE[code]?.(status, rig, nodeStatuses) ?? "";
+  return `${removeShellAdvice(message)} ${advice}`.trim();
 }

@@ -67,6 +67,7 @@ interface SinkStatus {
   reachable: boolean;
   member: boolean;
   presenting: boolean;
+  blank_surfaces: string[];
 }
 
 /** A sink's status lacks the optional fields. */

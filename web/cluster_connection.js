@@ -1,3 +1,4 @@
+import { mergeAlarms } from "./cluster_alarms.js";
 import { NodeLink } from "./node_link.js";
 
 const TIMER_INTERVAL_MS = 50;
@@ -39,7 +40,7 @@ export class ClusterConnection {
   /** @type {Welcome | null} */
   welcome = null;
   /**
-   * The last status event of an active link.
+   * The last status event of an active link, with the alarms of the whole cluster.
    * @type {Status | null}
    */
   status = null;
@@ -80,6 +81,13 @@ export class ClusterConnection {
     return links.find((link) => link.isResponsive() && link.status?.node === name);
   }
 
+  /** The last status of each responsive voter and sink. */
+  listNodeStatuses() {
+    if (!this.welcome) return [];
+    const { voters, sinks } = this.welcome.rig;
+    return [...voters, ...sinks].flatMap(({ name }) => this.findLink(name)?.status ?? []);
+  }
+
   /** The responsive link to a sink, preferably to one that presents. */
   findSinkLink() {
     const links = (this.welcome?.rig.sinks ?? []).flatMap(({ name }) => this.findLink(name) ?? []);
@@ -118,7 +126,7 @@ export class ClusterConnection {
       },
       handleStatusEvent: (sender, status) => {
         if (sender !== this.#activeLink) return;
-        this.status = status;
+        this.status = { ...status, alarms: mergeAlarms(status, this.listNodeStatuses()) };
         this.#statusTime = performance.now();
         this.#listener.handleChange();
       },

@@ -31,31 +31,11 @@ const WARNING_CODES = new Set([
 
 /** @typedef {import("./cluster_connection.js").ClusterConnection} ClusterConnection */
 
-/**
- * Only the voter that received a GO may know that it failed.
- * @param {Status} status
- * @param {Status[]} nodeStatuses
- */
-function listAlarms(status, nodeStatuses) {
-  /** @param {{code: string}} alarm */
-  const isFailedGo = ({ code }) => code === "go_refused";
-  if (status.alarms.some(isFailedGo)) return status.alarms;
-  const voter = nodeStatuses.find(
-    ({ node, alarms, refused_go }) =>
-      node !== status.node && alarms.some(isFailedGo) && !refused_go?.log_index,
-  );
-  const failedGos = voter?.alarms.filter(isFailedGo) ?? [];
-  return [
-    ...status.alarms,
-    ...failedGos.map(({ code, message }) => ({ code, message: `${voter?.node}: ${message}` })),
-  ];
-}
-
 /** @param {Status} status @param {Rig} rig @param {Status[]} nodeStatuses */
 function renderAlarms(status, rig, nodeStatuses) {
   /** @param {{code: string}} alarm */
   const isWarning = (alarm) => WARNING_CODES.has(alarm.code);
-  const alarms = [...listAlarms(status, nodeStatuses)].sort(
+  const alarms = [...status.alarms].sort(
     (left, right) => Number(isWarning(left)) - Number(isWarning(right)),
   );
   setText(getElement("alarm-count"), alarms.length > 0 ? `${alarms.length} active` : "");
@@ -64,7 +44,7 @@ function renderAlarms(status, rig, nodeStatuses) {
     const severity = isWarning(alarm) ? "warning" : "error";
     const [code, message] = item.querySelectorAll("summary > *");
     setIndication(code, { severity, text: formatCode(alarm.code) });
-    setText(message, describeAlarm(alarm, status, rig));
+    setText(message, describeAlarm(alarm, status, rig, nodeStatuses));
   });
 }
 
@@ -144,7 +124,7 @@ export function renderHealth(status, rig, connection) {
       node ? { severity: "ok", text: node } : { severity: "inactive", text: "Spare" },
     );
   });
-  const nodeStatuses = nodes.flatMap(({ nodeStatus }) => nodeStatus ?? []);
+  const nodeStatuses = connection.listNodeStatuses();
   renderAlarms(status, rig, nodeStatuses);
   renderRecovery(status, nodeStatuses);
 }

@@ -62,22 +62,42 @@ Alarm make_cue_log_alarm(const ClusterStatus& status, NodeId node, const Rig& ri
           "the show, or now if a voter's alarm advises that."};
 }
 
+Alarm make_dark_alarm(const SurfaceSet& dark, const ClusterStatus& status, const Rig& rig) {
+  SurfaceSet without_sink = rig.has_sink_pairs() ? dark : SurfaceSet();
+  for (const SinkHealth& health : status.sinks) {
+    if (health.is_working())
+      without_sink = without_sink - rig.get_pair_surfaces(rig.get_pair(health.sink));
+  }
+  const SurfaceSet without_player = dark - without_sink;
+  const auto describe_cause = [&](std::string_view cause, const SurfaceSet& surfaces) {
+    return surfaces.empty()
+               ? ""
+               : fmt::format("{} for {}. ", cause, format_surfaces(surfaces.to_vector(), rig));
+  };
+  return {"surface_dark",
+          fmt::format("{}{}Cues that address a dark surface are refused. Restart the {} or run "
+                      "`cuelock surface disable NAME`.",
+                      describe_cause("No sink is working", without_sink),
+                      describe_cause("No player is working", without_player),
+                      without_player.empty() ? "sinks" : "players")};
+}
+
 void add_surface_alarms(const ClusterStatus& status, const Rig& rig, std::vector<Alarm>& alarms) {
+  const auto find_surfaces = [&](auto is_affected) {
+    SurfaceSet surfaces;
+    for (SurfaceId id; id.value < status.surfaces.size(); ++id) {
+      if (is_affected(status.surfaces[id.value])) surfaces.insert(id);
+    }
+    return surfaces - status.out_of_service;
+  };
   const auto add_alarm = [&](std::string_view code, auto is_affected,
                              fmt::format_string<std::string> message_format) {
-    std::vector<SurfaceId> surfaces;
-    for (SurfaceId id; id.value < status.surfaces.size(); ++id) {
-      if (!status.out_of_service.contains(id) && is_affected(status.surfaces[id.value])) {
-        surfaces.push_back(id);
-      }
-    }
+    const auto surfaces = find_surfaces(is_affected).to_vector();
     if (surfaces.empty()) return;
     alarms.push_back({code, fmt::format(message_format, format_surfaces(surfaces, rig))});
   };
-  add_alarm(
-      "surface_dark", [](const auto& surface) { return surface.dark; },
-      "No player is working for {}. Cues that address a dark surface are refused. Restart the "
-      "players or run `cuelock surface disable NAME`.");
+  if (const auto dark = find_surfaces(std::mem_fn(&SurfaceStatus::dark)); !dark.empty())
+    alarms.push_back(make_dark_alarm(dark, status, rig));
   add_alarm(
       "surface_blocks_cues", [](const auto& surface) { return surface.blocks_cues; },
       "No player of {} receives the cues or can load their media, so the surface counts as dark. "

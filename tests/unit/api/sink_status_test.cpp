@@ -52,6 +52,14 @@ TEST_F(SinkStatusTest, UnreachableSinkEndsRedundancyWhileItsSurfacesAreInService
   EXPECT_TRUE(is_redundant());
 }
 
+TEST_F(SinkStatusTest, DarkSurfaceOfAFailedPairDoesNotBlameItsPlayers) {
+  status_.sinks[2].reachable = status_.sinks[3].reachable = false;
+  status_.surfaces.back().dark = true;
+  EXPECT_THAT(get_alarms().at(0),
+              FieldsAre("surface_dark", AllOf(HasSubstr("No sink is working for"),
+                                              testing::Not(HasSubstr("player")))));
+}
+
 TEST_F(SinkStatusTest, ExcludedSinkEndsRedundancy) {
   status_.sinks[0].member = false;
   EXPECT_FALSE(is_redundant());
