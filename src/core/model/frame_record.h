@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
@@ -83,6 +84,8 @@ struct ClosedTick {
   SinkEpoch sink_epoch;
   /// A sink of a pair presented nothing, because it did not know the release for this tick.
   bool is_in_doubt = false;
+  /// One bit per voter, according to the leader; 0 if the sink heard none. Older logs lack it.
+  std::optional<std::uint8_t> healthy_voters;
 
   bool operator==(const ClosedTick&) const = default;
 };

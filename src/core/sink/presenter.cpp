@@ -154,8 +154,8 @@ SurfaceSet Presenter::present_tick(Duration lateness, const SurfaceSet& out_of_s
   check_executions(presented, out_of_service);
   recorder_.record_tick({open_tick_, context_.now, lateness, release.index, std::move(records),
                          log_.store.get_mute() != MuteState::kOff, clock_.take_downtime(open_tick_),
-                         log_.is_paired ? member_.round.epochs.at(pair_) : SinkEpoch(),
-                         is_in_doubt});
+                         log_.is_paired ? member_.round.epochs.at(pair_) : SinkEpoch(), is_in_doubt,
+                         healthy_voters_.to_ulong()});
   return presented;
 }
 

@@ -24,6 +24,8 @@ class Presenter {
   void receive_report(const Origin& origin, const PlayerReport& report);
   /// Called when the clock starts or skips. The next four require a running clock.
   void start_ticks();
+  /// For the frame log only.
+  void set_healthy_voters(VoterSet voters) { healthy_voters_ = voters; }
   /// Returns whether any was due.
   bool close_due_ticks(const SurfaceSet& out_of_service);
   /// Until SinkLog::may_present and a warm-up start it again.
@@ -81,6 +83,7 @@ class Presenter {
   FeedForwarder forwarder_{context_, log_, clock_, load_, switcher_.get_statuses()};
   OutputStage outputs_{context_.rig};
 
+  VoterSet healthy_voters_;
   ShowFrame open_tick_;
   ShowFrame first_presented_tick_;
   LocalTime tick_start_time_;

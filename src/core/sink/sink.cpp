@@ -131,6 +131,8 @@ void Sink::run_ticks(bool was_running) {
     control_.observe_clock_start();
   }
   arbiter_.update_membership(control_.is_merged());
+  presenter_.set_healthy_voters(
+      arbiter_.get_leader_link().is_leader_reachable() ? request.healthy_voters : VoterSet());
   if (presenter_.close_due_ticks(request.out_of_service) &&
       presenter_.get_surface_statuses() != reported_statuses_)
     next_status_time_ = context_.now;

@@ -24,6 +24,7 @@ constexpr std::uint64_t kMutedFlag = 1;
 constexpr std::uint64_t kInDoubtFlag = 2;
 constexpr std::uint64_t kSinkEpochFlag = 4;
 constexpr std::uint64_t kAssertionFlag = 8;
+constexpr std::uint64_t kHealthyVotersFlag = 16;
 
 /// A record is stored as those of its fields that differ from a prediction.
 enum Field : std::uint8_t {
@@ -171,6 +172,7 @@ std::optional<RecordedTick> decode_payload(std::string_view payload, std::uint32
     tick.downtime = {cursor.read_varint(), cursor.read_varint() != 0};
   if ((flags & kSinkEpochFlag) != 0)
     tick.sink_epoch = {Term(cursor.read_varint()), LogIndex(cursor.read_varint())};
+  if ((flags & kHealthyVotersFlag) != 0) tick.healthy_voters = cursor.read_varint();
   tick.records.reserve(context.players.size());
   for (Fields fields{}; !cursor.bytes.empty() && !cursor.exhausted;) {
     fields = decode_record(cursor, fields, tick.tick, context);
@@ -219,13 +221,15 @@ void encode_tick(const RecordedTick& recorded, FrameLogContext& context, std::st
   append_varint(payload, tick.release_index.value);
   append_varint(payload, (tick.muted ? kMutedFlag : 0) | (tick.is_in_doubt ? kInDoubtFlag : 0) |
                              (has_sink_epoch ? kSinkEpochFlag : 0) |
-                             (recorded.assertion ? kAssertionFlag : 0));
+                             (recorded.assertion ? kAssertionFlag : 0) |
+                             (tick.healthy_voters ? kHealthyVotersFlag : 0));
   append_varint(payload, tick.downtime.tick_count);
   append_varint(payload, tick.downtime.clock_skipped ? 1 : 0);
   if (has_sink_epoch) {
     append_varint(payload, tick.sink_epoch.term.value);
     append_varint(payload, tick.sink_epoch.index.value);
   }
+  if (tick.healthy_voters) append_varint(payload, *tick.healthy_voters);
   Fields previous_record{};
   for (const ClassifiedRecord& classified : tick.records) {
     const Fields fields = to_fields(classified);

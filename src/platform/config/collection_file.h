@@ -11,10 +11,16 @@
 
 namespace cuelock {
 
-/// `start_frame` is the sink's frame before the copy began. Throws std::system_error.
-void write_collection_file(const std::filesystem::path& directory, ShowFrame start_frame);
-/// Returns the start frame, or nothing if the file is missing.
-[[nodiscard]] Result<std::optional<ShowFrame>> read_collection_file(
-    const std::filesystem::path& directory);
+struct Collection {
+  /// The sink's frame before the copy began. Unset if no sink was presenting.
+  std::optional<ShowFrame> start_frame;
+  /// If set, the copy has the frame logs of only this performance.
+  std::optional<std::int64_t> performance;
+};
+
+/// Throws std::system_error.
+void write_collection_file(const std::filesystem::path& directory, const Collection& collection);
+/// Every field is unset if the file is missing.
+[[nodiscard]] Result<Collection> read_collection_file(const std::filesystem::path& directory);
 
 }  // namespace cuelock

@@ -47,6 +47,10 @@ fs::path get_rotation_record_path(const fs::path& data_directory) {
   return data_directory / kFramesDirectoryName / "rotated";
 }
 
+std::string format_rotation_record(const fs::path& last_removed_path) {
+  return fmt::format("{}{}\n", kRecordPrefix, last_removed_path.filename().string());
+}
+
 std::optional<FrameLogId> read_last_rotated_part(const fs::path& data_directory) {
   const auto path = get_rotation_record_path(data_directory);
   if (!fs::exists(path)) return std::nullopt;
@@ -87,7 +91,7 @@ void rotate_frame_logs(const fs::path& data_directory, std::uint64_t max_bytes) 
   for (const auto& [id, path] : parts) {
     if (total_bytes <= max_bytes) return;
     total_bytes -= fs::file_size(path);
-    const std::string record = fmt::format("{}{}\n", kRecordPrefix, path.filename().string());
+    const std::string record = format_rotation_record(path);
     try {
       write_file(get_rotation_record_path(data_directory), record);
     } catch (const std::system_error& error) {

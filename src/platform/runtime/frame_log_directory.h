@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <string>
 #include <vector>
 
 namespace cuelock {
@@ -28,6 +29,9 @@ struct FrameLogId {
 [[nodiscard]] std::optional<FrameLogId> parse_frame_log_path(const std::filesystem::path& path);
 [[nodiscard]] std::filesystem::path get_rotation_record_path(
     const std::filesystem::path& data_directory);
+
+/// The content of that file.
+[[nodiscard]] std::string format_rotation_record(const std::filesystem::path& last_removed_path);
 
 /// The last part that rotation has removed. Unset if there is none, or if the record is damaged.
 /// Throws std::system_error if it is unreadable.

@@ -5,6 +5,7 @@
 
 #include "maintenance/messages.h"
 #include "runtime/frame_log_directory.h"
+#include "runtime/frame_log_search.h"
 #include "runtime/segment_directory.h"
 #include "storage/log_format.h"
 #include "system/files.h"
@@ -67,13 +68,21 @@ struct LogSender {
 
   void send_file(const fs::path& path) const { send_file(path, open_without_readahead(path)); }
 
-  void send_frame_logs() const {
-    for (const fs::path& path : list_frame_logs(data_directory)) {
+  void send_frame_logs(ShowFrame first_tick = {}) const {
+    const auto paths = list_frame_logs(data_directory);
+    const auto skipped_count = count_earlier_frame_logs(paths, first_tick);
+    for (const fs::path& path : std::span(paths).subspan(skipped_count)) {
       if (fs::exists(path)) send_file(path);
     }
     // After the frame logs, so that it accounts for those that were removed meanwhile.
-    if (const auto path = get_rotation_record_path(data_directory); fs::exists(path))
-      send_file(path);
+    const auto record_path = get_rotation_record_path(data_directory);
+    if (skipped_count > 0 && fs::exists(paths[skipped_count])) {
+      stream.send_message(record_path.lexically_relative(data_directory).string());
+      stream.send_message(format_rotation_record(paths[skipped_count - 1]));
+      stream.send_message({});
+    } else if (fs::exists(record_path)) {
+      send_file(record_path);
+    }
   }
 
   /// Finds the end of the log first. The node only appends, so everything before it is final,
@@ -99,10 +108,10 @@ bool is_log_path(const fs::path& path) {
 
 }  // namespace
 
-void send_logs(SecureStream& stream, const fs::path& data_directory, const RateLimiter& limiter,
-               const StopSignal& stop) {
+void send_logs(SecureStream& stream, const fs::path& data_directory, ShowFrame first_tick,
+               const RateLimiter& limiter, const StopSignal& stop) {
   const LogSender sender{stream, data_directory, limiter, stop};
-  sender.send_frame_logs();
+  sender.send_frame_logs(first_tick);
   sender.send_segments();
   stream.send_message({});
 }

@@ -11,9 +11,10 @@ namespace cuelock {
 inline constexpr std::int64_t kCollectBytesPerSecond = 20 * kMegabyte;
 
 /// Sends the frame logs and then the cue log, so that the copy has every entry that a copied tick
-/// presents. The node may be writing them. Throws std::system_error.
+/// presents. The node may be writing them. The frame logs that say nothing about the ticks from
+/// `first_tick` on count as rotated in the copy. Throws std::system_error.
 void send_logs(SecureStream& stream, const std::filesystem::path& data_directory,
-               const RateLimiter& limiter, const StopSignal& stop);
+               ShowFrame first_tick, const RateLimiter& limiter, const StopSignal& stop);
 
 void send_frame_logs(SecureStream& stream, const std::filesystem::path& data_directory,
                      const RateLimiter& limiter, const StopSignal& stop);

@@ -205,11 +205,13 @@ Result<bool> MaintenanceClient::run_with_restart_lock(const LockedTask& run_task
       });
 }
 
-Result<std::uint64_t> MaintenanceClient::collect_logs(
-    const std::filesystem::path& data_directory) const {
-  return send_request<std::uint64_t>(
-      {MaintenanceVerb::kCollect, process_name_},
-      [&](SecureStream& stream) { return receive_logs(stream, data_directory); });
+Result<std::uint64_t> MaintenanceClient::collect_logs(const std::filesystem::path& data_directory,
+                                                      std::optional<ShowFrame> first_tick) const {
+  const auto verb = first_tick ? MaintenanceVerb::kCollectFrom : MaintenanceVerb::kCollect;
+  return send_request<std::uint64_t>({verb, process_name_}, [&](SecureStream& stream) {
+    if (first_tick) stream.send_message(encode_maintenance_message(first_tick->value));
+    return receive_logs(stream, data_directory);
+  });
 }
 
 Result<std::uint64_t> MaintenanceClient::collect_frame_logs(

@@ -51,9 +51,10 @@ class MaintenanceClient {
   using LockedTask = std::function<void(const std::function<void()>& renew_lock)>;
   /// Returns false, without running the task, if another client has the endpoint's restart lock.
   [[nodiscard]] Result<bool> run_with_restart_lock(const LockedTask& run_task) const;
-  /// Returns the number of bytes written under `data_directory`.
-  [[nodiscard]] Result<std::uint64_t> collect_logs(
-      const std::filesystem::path& data_directory) const;
+  /// Returns the number of bytes written under `data_directory`. With `first_tick`, it omits the
+  /// frame logs that only concern earlier ticks.
+  [[nodiscard]] Result<std::uint64_t> collect_logs(const std::filesystem::path& data_directory,
+                                                   std::optional<ShowFrame> first_tick = {}) const;
   /// The same for the frame logs that the endpoint wrote as a sink of that generation.
   [[nodiscard]] Result<std::uint64_t> collect_frame_logs(
       const HostAssignment& assignment, const std::filesystem::path& data_directory) const;

@@ -79,7 +79,11 @@ void MaintenanceServer::serve_connection(Connection connection, const StopSignal
   } else if (request->verb == MaintenanceVerb::kInspectTls) {
     stream.send_message(encode_maintenance_message(inspect_tls(endpoint_.config)));
   } else if (request->verb == MaintenanceVerb::kCollect) {
-    send_node_logs(stream, stop);
+    send_node_logs(stream, {}, stop);
+  } else if (request->verb == MaintenanceVerb::kCollectFrom) {
+    const auto first_tick = decode_maintenance_message<std::int64_t>(
+        stream.receive_message(kMaxMaintenanceRequestBytes));
+    if (first_tick) send_node_logs(stream, ShowFrame(*first_tick), stop);
   } else if (request->verb == MaintenanceVerb::kCollectFrames) {
     send_former_frame_logs(stream, request->assignment, stop);
   } else if (request->verb == MaintenanceVerb::kReadLog) {
@@ -129,11 +133,12 @@ void MaintenanceServer::send_inspection(SecureStream& stream) const {
   stream.send_message(encode_maintenance_message(inspection));
 }
 
-void MaintenanceServer::send_node_logs(SecureStream& stream, const StopSignal& stop) const {
+void MaintenanceServer::send_node_logs(SecureStream& stream, ShowFrame first_tick,
+                                       const StopSignal& stop) const {
   if (!endpoint_.node) return;
   const HostBudget budget(endpoint_.config.get_budget_path());
   auto& schedules = budget.get_schedules();
-  send_logs(stream, endpoint_.config.get_node(*endpoint_.node).data_directory,
+  send_logs(stream, endpoint_.config.get_node(*endpoint_.node).data_directory, first_tick,
             {schedules.upload, schedules.pause_end, kCollectBytesPerSecond}, stop);
 }
 

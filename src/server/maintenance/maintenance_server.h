@@ -40,7 +40,7 @@ class MaintenanceServer {
                         std::atomic<bool>& is_authenticated);
   void hold_restart_lock(SecureStream& stream);
   void send_inspection(SecureStream& stream) const;
-  void send_node_logs(SecureStream& stream, const StopSignal& stop) const;
+  void send_node_logs(SecureStream& stream, ShowFrame first_tick, const StopSignal& stop) const;
   void send_former_frame_logs(SecureStream& stream, const HostAssignment& assignment,
                               const StopSignal& stop) const;
   void forward_request(const MaintenanceRequest& request);

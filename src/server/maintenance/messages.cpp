@@ -13,7 +13,7 @@ namespace cuelock {
 // NOLINTBEGIN(readability-identifier-naming): the macros declare Boost's names.
 BOOST_DESCRIBE_ENUM(MaintenanceVerb, kGetState, kInspect, kAssign, kRestart, kCollect,
                     kCollectFrames, kInspectTls, kLockRestarts, kReadClock, kMeasureLoad, kTrace,
-                    kPushMedia, kShutDown, kReadLog, kGetLayout, kInstallLayout)
+                    kPushMedia, kShutDown, kReadLog, kGetLayout, kInstallLayout, kCollectFrom)
 BOOST_DESCRIBE_STRUCT(NodeId, (), (value))
 BOOST_DESCRIBE_STRUCT(Incarnation, (), (value))
 BOOST_DESCRIBE_STRUCT(HostAssignment, (), (node, generation, spare))

@@ -41,6 +41,9 @@ enum class MaintenanceVerb : std::uint8_t {
   kReadLog,        ///< See recent_log.h.
   kGetLayout,      ///< The reply is a LayoutState.
   kInstallLayout,  ///< The client then sends a layout. The reply is a LayoutState.
+  /// kCollect without the frame logs that precede a tick, which the client then sends as an
+  /// integer.
+  kCollectFrom,
 };
 
 inline constexpr int kClockReadingCount = 32;

@@ -25,6 +25,7 @@ struct DeploymentArguments {
   std::string spare;
   bool restore = false;
   bool all = false;
+  bool latest = false;
   bool json = false;
 };
 
@@ -108,7 +109,9 @@ Result<ExitStatus> run_restart(const DeploymentArguments& arguments) {
 Result<ExitStatus> run_collect(const DeploymentArguments& arguments) {
   const auto config = load_current_config(arguments.cluster_directory);
   if (!config) return tl::unexpected(config.error());
-  return report_collection(collect_logs(*config, arguments.output_directory),
+  const auto scope =
+      arguments.latest ? CollectionScope::kLatestPerformance : CollectionScope::kAllPerformances;
+  return report_collection(collect_logs(*config, arguments.output_directory, {}, scope),
                            arguments.output_directory);
 }
 
@@ -204,6 +207,8 @@ void add_collect_command(CLI::App& program) {
   command.add_option("OUTPUT", arguments->output_directory, "A missing or empty directory")
       ->type_name("")
       ->required();
+  command.add_flag("--latest", arguments->latest,
+                   "Copy the frame logs of only the running or last performance");
   add_cluster_option(command, arguments->cluster_directory);
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "config/collection_file.h"
 #include "report/performance_pages.h"
 #include "system/files.h"
 #include "verify/miss_format.h"
@@ -55,7 +56,8 @@ Result<ExitStatus> run_report(const ReportArguments& arguments) {
   boost::json::array results;
   std::string text;
   bool has_all_passed = true;
-  std::int64_t next_number = arguments.performance.value_or(1);
+  const auto copied_number = read_collection_file(config->directory).value().performance;
+  std::int64_t next_number = arguments.performance.value_or(copied_number.value_or(1));
   for (const auto& [performance, verification, html] : *pages) {
     if (const auto first = std::exchange(next_number, performance.number + 1);
         first < performance.number) {

@@ -1,5 +1,6 @@
 #include "deploy/collect_logs.h"
 
+#include "api/json_reader.h"
 #include "client/cluster_client.h"
 #include "config/cluster_file.h"
 #include "config/collection_file.h"
@@ -57,20 +58,42 @@ void collect_former_hosts(const ClusterConfig& config, NodeId sink, const fs::pa
   }
 }
 
+/// The running performance, or the last one that ended.
+Result<Performance> fetch_latest_performance(const ClusterConfig& config) {
+  const auto status = ClusterClient(config).fetch_status();
+  if (!status) return tl::unexpected(status.error());
+  const auto* json = status->json.as_object().if_contains("performance");
+  if (json == nullptr) return make_error("--latest needs a running voter, and none answers");
+  ObjectReader reader(*json);
+  return reader.make_result(
+      Performance{.number = reader.read_integer("number"),
+                  .start_frame = ShowFrame(reader.read_integer("start_frame"))});
+}
+
 }  // namespace
 
 Result<std::vector<CollectedNode>> collect_logs(const ClusterConfig& config,
                                                 const fs::path& output_directory,
-                                                const MediaWriter& write_media) {
+                                                const MediaWriter& write_media,
+                                                CollectionScope scope) {
+  Collection collection;
+  std::optional<ShowFrame> first_tick;
+  if (scope == CollectionScope::kLatestPerformance) {
+    const auto performance = fetch_latest_performance(config);
+    if (!performance) return tl::unexpected(performance.error());
+    collection.performance = performance->number;
+    first_tick = performance->start_frame;
+  }
   std::vector<CollectedNode> collected;
   const auto write_archive = [&](const fs::path& directory) -> Result<> {
     ClusterConfig archive = make_archive_config(config, directory);
     for (const NodeId sink : config.rig.list_sinks()) {
       const auto status = ClusterClient(config).fetch_status(sink);
       if (!status || !status->presenting || !status->show_frame) continue;
-      write_collection_file(directory, *status->show_frame);
+      collection.start_frame = status->show_frame;
       break;
     }
+    write_collection_file(directory, collection);
     std::vector<std::size_t> failure_counts(config.rig.get_pair_count());
     // Sinks come first: whatever they have released by then is on a majority of the later copies.
     auto nodes = config.rig.list_sinks();
@@ -78,7 +101,7 @@ Result<std::vector<CollectedNode>> collect_logs(const ClusterConfig& config,
     for (const NodeId node : nodes) {
       const auto data_directory = directory / archive.get_node(node).data_directory;
       const auto byte_count =
-          MaintenanceClient::create_for_node(config, node).collect_logs(data_directory);
+          MaintenanceClient::create_for_node(config, node).collect_logs(data_directory, first_tick);
       if (!byte_count && config.rig.is_sink(node)) {
         const auto pair = config.rig.get_pair(node);
         if (++failure_counts[pair] == config.rig.list_pair_sinks(pair).size())
@@ -87,9 +110,12 @@ Result<std::vector<CollectedNode>> collect_logs(const ClusterConfig& config,
       if (!byte_count) fs::remove_all(data_directory);
       collected.push_back({config.get_node(node).name, byte_count});
     }
-    for (const NodeId sink : config.rig.list_sinks())
-      collect_former_hosts(config, sink, directory, archive.get_node(sink).data_directory,
-                           collected);
+    for (const NodeId sink : config.rig.list_sinks()) {
+      const fs::path& data_directory = archive.get_node(sink).data_directory;
+      // A former host has only ticks before those that the current one omitted.
+      if (!first_tick || !read_last_rotated_part(directory / data_directory))
+        collect_former_hosts(config, sink, directory, data_directory, collected);
+    }
     copy_manifest(config.directory, directory);
     if (write_media) {
       if (auto result = write_media(archive); !result) return result;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "config/collection_file.h"
 #include "report/page.h"
 #include "verify/checks/log_checks.h"
 #include "verify/performances.h"
@@ -14,6 +15,9 @@ Result<std::vector<PerformancePage>> render_performance_pages(const ClusterConfi
                                                               std::optional<std::int64_t> number) {
   if (const auto result = require_frame_logs(config); !result)
     return tl::unexpected(result.error());
+  const auto collection = read_collection_file(config.directory);
+  if (!collection) return tl::unexpected(collection.error());
+  if (!number) number = collection->performance;
   DamageList damage;  // The verifier reports it.
   auto logs = read_cluster_logs(config, damage);
   if (!logs) return tl::unexpected(logs.error());

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "model/status.h"
 #include "wire/operation_codec.h"
 
 namespace cuelock::report {
@@ -37,6 +38,20 @@ std::string describe_exclusion(const SinkExclusion& exclusion, const Rig& rig) {
                      readmission
                          ? "for " + format_tick_duration(*readmission - exclusion.frame, rig)
                          : "until the end of the recording");
+}
+
+/// Set if the failure lasted at least a second. An unset `voter` denotes the lack of a leader.
+std::optional<ShowEvent> describe_voter_failure(std::optional<NodeId> voter, ShowFrame first_tick,
+                                                ShowFrame end_tick, bool has_ended,
+                                                const Rig& rig) {
+  if ((end_tick - first_tick) * rig.frame_rate.get_period() < 1s) return std::nullopt;
+  const auto duration =
+      has_ended ? "for " + format_tick_duration(end_tick - first_tick, rig) : "until the end";
+  return ShowEvent{
+      first_tick,
+      voter
+          ? fmt::format("{} down, unreachable or behind {}", rig.get_node_name(*voter), duration)
+          : fmt::format("no new cue could run {}: too few voters were up or reachable", duration)};
 }
 
 }  // namespace
@@ -77,6 +92,7 @@ void ShowEventCollector::add_tick(const ClosedTick& tick, const Rig& rig) {
     }
   }
   ++tick_count_;
+  if (tick.healthy_voters) track_voters(*tick.healthy_voters, tick.tick, rig);
   SurfaceSet received;
   SurfaceSet presented;
   for (const ClassifiedRecord& record : tick.records) {
@@ -98,6 +114,30 @@ void ShowEventCollector::add_tick(const ClosedTick& tick, const Rig& rig) {
          unusable_tick_counts_.contains(key)))
       ++unusable_tick_counts_[key];
   });
+}
+
+void ShowEventCollector::track_voters(std::uint8_t healthy_voters, ShowFrame tick, const Rig& rig) {
+  const auto end_failure = [&](std::optional<NodeId> voter, ShowFrame end_tick) {
+    const auto failure = voter_failure_starts_.extract(voter);
+    if (!failure) return;
+    if (auto event = describe_voter_failure(voter, failure.mapped(), end_tick, true, rig))
+      add_logged_event(*std::move(event));
+  };
+  // The outage of a sink has an event of its own.
+  if (const ShowFrame expected = std::exchange(last_tick_, tick) + 1; tick != expected)
+    end_failure(std::nullopt, expected);
+  if (healthy_voters == 0) {
+    voter_failure_starts_.try_emplace(std::nullopt, tick);
+    return;
+  }
+  end_failure(std::nullopt, tick);
+  for (NodeId voter; voter.value < rig.voter_count; ++voter) {
+    if (VoterSet(healthy_voters)[voter.value]) {
+      end_failure(voter, tick);
+    } else {
+      voter_failure_starts_.try_emplace(voter, tick);
+    }
+  }
 }
 
 std::optional<ShowEvent> ShowEventCollector::describe_absence(NodeId player,
@@ -164,6 +204,10 @@ std::vector<ShowEvent> ShowEventCollector::list_events(const VerificationReport&
   add_blank_events(verification.ticks, rig, events);
   for (const auto& [player, presence] : presences_) {
     if (auto event = describe_absence(player, presence, false, rig))
+      events.push_back(*std::move(event));
+  }
+  for (const auto& [voter, first_tick] : voter_failure_starts_) {
+    if (auto event = describe_voter_failure(voter, first_tick, last_tick_ + 1, false, rig))
       events.push_back(*std::move(event));
   }
   for (const auto& [first_tick, tick_count] : mutes_)

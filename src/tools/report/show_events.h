@@ -50,6 +50,7 @@ class ShowEventCollector {
   [[nodiscard]] std::optional<ShowEvent> describe_absence(NodeId player,
                                                           const PlayerPresence& presence,
                                                           bool has_returned, const Rig& rig) const;
+  void track_voters(std::uint8_t healthy_voters, ShowFrame tick, const Rig& rig);
   void add_logged_event(ShowEvent event);
   void add_blank_events(const TickFigures& ticks, const Rig& rig,
                         std::vector<ShowEvent>& events) const;
@@ -60,6 +61,9 @@ class ShowEventCollector {
   bool is_truncated_ = false;
   std::int64_t tick_count_ = 0;
   std::map<NodeId, PlayerPresence> presences_;
+  /// The first tick of each voter's current failure. The key without a value stands for the leader.
+  std::map<std::optional<NodeId>, ShowFrame> voter_failure_starts_;
+  ShowFrame last_tick_;
   /// The first tick of each surface's current blank interval.
   std::map<SurfaceId, ShowFrame> blank_starts_;
   /// By surface and first tick, the blank ticks on which a record of that surface arrived.

@@ -64,6 +64,8 @@ void DisplayMerger::take_outputs(DisplayedTick& displayed) {
     for (; !input.ticks.empty() && input.ticks.front().tick.tick <= tick; input.ticks.pop_front()) {
       SinkTick& output = displayed.outputs.emplace_back(std::move(input.ticks.front()));
       const ClosedTick& closed = output.tick;
+      if (auto& voters = displayed.tick.healthy_voters; closed.healthy_voters)
+        voters = voters.value_or(0) | *closed.healthy_voters;
       const SinkEpoch epoch = displays_[rig_.get_pair(output.sink)].epoch;
       output.is_current =
           closed.tick == tick && closed.lateness <= period && closed.sink_epoch >= epoch;

@@ -67,6 +67,11 @@ void Verifier::begin_sink_run(SinkMarker marker) {
   is_new_sink_run_ = true;
 }
 
+void Verifier::omit_later_ticks() {
+  interpreter_.permit_revocation();
+  first_omitted_tick_ = last_tick_ + 1;
+}
+
 void Verifier::check_tick(const ClosedTick& tick, std::int64_t dropped_count) {
   track_tick(tick);
   tick_checker_.check_tick(tick, dropped_count);
@@ -127,7 +132,8 @@ VerificationReport Verifier::finish_report() {
   tick_checker_.finish_recording(verify::find_stored_release(evidence_.logs));
   verify::check_log_agreement(evidence_, report_);
   const LogIndex majority_index = verify::find_majority_index(evidence_.logs);
-  verify::check_logged_requests(evidence_, interpreter_, sink_run_starts_, majority_index, report_);
+  verify::check_logged_requests(evidence_, interpreter_, sink_run_starts_, first_omitted_tick_,
+                                majority_index, report_);
   verify::check_history(evidence_.history, interpreter_, majority_index, report_);
   verify::check_request_reuse(evidence_, interpreter_, sink_clocks_, report_);
   for (const std::int64_t lead_frames : report_.cues.lead_frames) {

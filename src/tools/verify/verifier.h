@@ -34,6 +34,8 @@ class Verifier {
   void check_tick(const ClosedTick& tick, std::int64_t dropped_count = 0);
   /// Replaces the two functions above in a rig with sink pairs.
   void check_displayed_tick(DisplayedTick displayed);
+  /// The recording goes on after the last tick that was checked, and the sink may have restarted.
+  void omit_later_ticks();
   /// Call it once, after the last tick.
   [[nodiscard]] VerificationReport finish_report();
   /// Visits the requests that the report covers, in log order. Call it after `finish_report`.
@@ -53,6 +55,7 @@ class Verifier {
   std::set<ShowFrame> sink_run_starts_;
   bool is_new_sink_run_ = true;
   ShowFrame last_tick_;
+  ShowFrame first_omitted_tick_{INT64_MAX};
   LocalTime last_tick_time_;
   std::vector<verify::SinkClock> sink_clocks_;
   /// By pair: its epoch in the last effective round in which it had no member.

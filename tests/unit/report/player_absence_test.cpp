@@ -36,5 +36,25 @@ TEST(PlayerAbsenceTest, ListsAFailedStandbyButNoShortLossOrSinkOutage) {
                                    "780 player surface-0-b down or unreachable until the end"));
 }
 
+TEST(VoterFailureTest, ListsFailedVotersAndALostQuorumButNoElection) {
+  const Rig rig = fixtures::make_rig(3, 1);
+  ShowEventCollector collector;
+  ShowFrame frame;
+  const std::vector<std::pair<int, std::optional<std::uint8_t>>> intervals{
+      {100, std::nullopt}, {10, 0b111}, {2, 0}, {120, 0b110}, {10, 0b111}, {60, 0b011}, {90, 0}};
+  for (const auto& [tick_count, voters] : intervals) {
+    for (int index = 0; index < tick_count; ++index, ++frame)
+      collector.add_tick({.tick = frame, .healthy_voters = voters}, rig);
+  }
+  std::vector<std::string> lines;
+  for (const ShowEvent& event : collector.list_events({}, rig))
+    lines.push_back(fmt::format("{} {}", event.frame.value, event.description));
+  EXPECT_THAT(lines,
+              testing::ElementsAre(
+                  "112 voter-0 down, unreachable or behind for 2.0 s",
+                  "242 voter-2 down, unreachable or behind until the end",
+                  "302 no new cue could run until the end: too few voters were up or reachable"));
+}
+
 }  // namespace
 }  // namespace cuelock::report

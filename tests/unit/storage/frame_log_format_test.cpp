@@ -67,6 +67,7 @@ RecordedTick draw_tick() {
   tick.sink_epoch = {Term(draw_integer()), LogIndex(draw_integer())};
   tick.muted = *rc::gen::arbitrary<bool>();
   tick.is_in_doubt = *rc::gen::arbitrary<bool>();
+  if (*rc::gen::arbitrary<bool>()) tick.healthy_voters = *rc::gen::arbitrary<std::uint8_t>();
   if (*rc::gen::inRange(0, 4) == 0)
     return {.assertion = EpochAssertion{tick.sink_epoch, tick.tick}};
   tick.records.resize(*rc::gen::inRange(0, 12));

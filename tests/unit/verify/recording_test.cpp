@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "config/collection_file.h"
 #include "config/initialize_cluster.h"
+#include "runtime/frame_log_search.h"
 #include "runtime/frame_log_writer.h"
 #include "storage/log_format.h"
 #include "storage/memory_segments.h"
@@ -203,9 +204,9 @@ TEST_F(RecordedPair, EndsWithTheFirstLogThatWasCopiedFromAPresentingSink) {
   write_backup_log();
   show.ticks.erase(show.ticks.upper_bound(134), show.ticks.end());
   write_recording();
-  write_collection_file(config.directory, ShowFrame(133));
+  write_collection_file(config.directory, {ShowFrame(133)});
   EXPECT_EQ(verify_recording(config).value().ticks.tick_count, 35);
-  write_collection_file(config.directory, ShowFrame(138));
+  write_collection_file(config.directory, {ShowFrame(138)});
   EXPECT_EQ(verify_recording(config).value().ticks.tick_count, 40);
 }
 
@@ -334,13 +335,76 @@ TEST_F(RecordedShow, CountsABlankIntervalOnBothSidesOfTheStartOfAPerformance) {
 
 TEST_F(RecordedShow, DamageFailsOnlyThePerformanceWhoseTicksItHides) {
   show.append_transport("start", {.verb = TransportVerb::kStartPerformance}, 135);
-  show.sink_runs[133] = SinkMarker::kKept;
+  show.sink_runs[135] = SinkMarker::kKept;
   write_recording();
   flip_bit(list_frame_logs(get_sink_directory()).at(0), 500);
   EXPECT_FALSE(verify_recording(config, {.performance = 1}).value().has_passed());
   const auto second = verify_recording(config, {.performance = 2}).value();
   EXPECT_TRUE(second.has_passed());
   EXPECT_THAT(second.warnings, Contains(HasSubstr("00000001.frames")));
+}
+
+/// Four runs of the sink, of ten ticks each. The second performance has the ticks 125 to 127.
+class RecordedTour : public RecordedShow {
+ protected:
+  void SetUp() override {
+    show.append_transport("start", {.verb = TransportVerb::kStartPerformance}, 125);
+    show.append_transport("next", {.verb = TransportVerb::kStartPerformance}, 128);
+    for (const int tick : {110, 120, 130}) show.sink_runs[tick] = SinkMarker::kKept;
+  }
+
+  void damage_frame_log(std::size_t index) const {
+    flip_bit(list_frame_logs(get_sink_directory()).at(index), 400);
+  }
+};
+
+TEST_F(RecordedTour, ReadsNoFrameLogOfAnotherPerformance) {
+  write_recording();
+  for (const std::size_t index : {0, 1, 3}) damage_frame_log(index);
+  const auto report = verify_recording(config, {.performance = 2}).value();
+  EXPECT_TRUE(report.has_passed(true));
+  EXPECT_EQ(report.ticks.tick_count, 3);
+  EXPECT_THAT(report.warnings, IsEmpty());
+  EXPECT_EQ(verify_recording(config).value().violations.at(Check::kDamagedRecording).count, 3);
+}
+
+TEST_F(RecordedTour, ReadsBackToTheRestartThatMutedThePerformance) {
+  for (int tick = 110; tick < 130; ++tick) show.ticks.at(tick).muted = true;
+  write_recording();
+  EXPECT_EQ(count_earlier_frame_logs(list_frame_logs(get_sink_directory()), ShowFrame(125)), 0);
+  EXPECT_EQ(count_earlier_frame_logs(list_frame_logs(get_sink_directory()), ShowFrame(135)), 3);
+}
+
+TEST_F(RecordedTour, SkipsTheEarlierRunsIfARestartedRigWasRestoredBeforeThePerformance) {
+  show.ticks.at(120).muted = true;
+  write_recording();
+  EXPECT_EQ(count_earlier_frame_logs(list_frame_logs(get_sink_directory()), ShowFrame(125)), 2);
+}
+
+TEST_F(RecordedTour, AcceptsALeadThatChangedAfterTheLastTickThatItRead) {
+  show.append_released_cue("same-term", 200, 131);
+  show.operations.emplace_back(TermStart());
+  show.append_transport("last", {.verb = TransportVerb::kStartPerformance}, 139);
+  auto& last = show.get_operation(static_cast<int>(show.operations.size()) - 1);
+  last.request.at_frame.reset();
+  last.received_frame = ShowFrame(134);
+  show.sink_runs[133] = SinkMarker::kKept;
+  write_recording();
+  config.rig.lead_frames = 5;
+  EXPECT_THAT(verify_recording(config, {.performance = 1}).value().violations, IsEmpty());
+}
+
+TEST_F(RecordedPair, ReadsTheFrameLogsOfBothSinksFromThePerformanceOn) {
+  show.append_transport("start", {.verb = TransportVerb::kStartPerformance}, 135);
+  show.sink_runs[120] = SinkMarker::kKept;
+  write_recording();
+  write_backup_log();
+  flip_bit(list_frame_logs(get_sink_directory()).at(0), 500);
+  const auto report = verify_recording(config, {.performance = 2}).value();
+  EXPECT_TRUE(report.has_passed());
+  EXPECT_EQ(report.ticks.tick_count, 5);
+  EXPECT_EQ(report.pairs.at(0).backup_tick_count, 3);
+  EXPECT_THAT(report.warnings, testing::Not(Contains(HasSubstr("00000001.frames"))));
 }
 
 TEST_F(RecordedShow, AcceptsAnEarlierLeadIfEveryRequestOfItsTermHasIt) {
@@ -422,9 +486,9 @@ TEST_F(RecordedShow, WarnsOfAPerformanceThatStartedDuringTheCopy) {
 TEST_F(RecordedShow, StrictFailsIfTheCopyEndsLongBeforeItWasStarted) {
   write_recording();
   config.profile = DirectoryProfile::kArchive;
-  write_collection_file(config.directory, ShowFrame(SampleShow::kLastTick + 60));
+  write_collection_file(config.directory, {ShowFrame(SampleShow::kLastTick + 60)});
   EXPECT_TRUE(verify_recording(config).value().has_passed(true));
-  write_collection_file(config.directory, ShowFrame(SampleShow::kLastTick + 180));
+  write_collection_file(config.directory, {ShowFrame(SampleShow::kLastTick + 180)});
   EXPECT_TRUE(verify_recording(config).value().has_passed());
   EXPECT_FALSE(verify_recording(config).value().has_passed(true));
 }

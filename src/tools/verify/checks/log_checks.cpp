@@ -61,12 +61,13 @@ bool is_divergent(const Log& log, Role role, const Log& authoritative, LogIndex 
 /// configured one if any request shows it, and otherwise that of their first request.
 std::map<Term, std::int64_t> infer_lead_frames(const VerifierInput& evidence,
                                                const LogInterpreter& interpreter,
-                                               const std::set<ShowFrame>& sink_run_starts) {
+                                               const std::set<ShowFrame>& sink_run_starts,
+                                               ShowFrame first_omitted_tick) {
   if (!evidence.lead_may_differ) return {};
   const auto may_have_restarted = [&](ShowFrame earlier_frame, ShowFrame later_frame) {
     const auto start = sink_run_starts.upper_bound(earlier_frame);
-    // Nothing is known about the time before the recording.
-    return start == sink_run_starts.begin() ||
+    // Nothing is known about the time before the recording, or about omitted ticks.
+    return start == sink_run_starts.begin() || later_frame >= first_omitted_tick ||
            (start != sink_run_starts.end() && *start <= later_frame);
   };
   std::map<Term, Term> first_terms;
@@ -231,10 +232,10 @@ void check_log_agreement(const VerifierInput& evidence, VerificationReport& repo
 }
 
 void check_logged_requests(const VerifierInput& evidence, const LogInterpreter& interpreter,
-                           const std::set<ShowFrame>& sink_run_starts, LogIndex majority_index,
-                           VerificationReport& report) {
+                           const std::set<ShowFrame>& sink_run_starts, ShowFrame first_omitted_tick,
+                           LogIndex majority_index, VerificationReport& report) {
   const Rig& rig = evidence.rig;
-  const auto leads = infer_lead_frames(evidence, interpreter, sink_run_starts);
+  const auto leads = infer_lead_frames(evidence, interpreter, sink_run_starts, first_omitted_tick);
   report.cues.release_index = interpreter.get_release_index();
   std::map<std::pair<std::int64_t, std::string_view>, LogIndex> index_by_request_id;
   const MediaSwitch initial_media = get_initial_media(rig);

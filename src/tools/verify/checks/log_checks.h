@@ -23,9 +23,10 @@ namespace cuelock::verify {
 
 void check_log_agreement(const VerifierInput& evidence, VerificationReport& report);
 
-/// Checks each request's stamp and storage, and fills `report.cues`.
+/// Checks each request's stamp and storage, and fills `report.cues`. `sink_run_starts` lacks those
+/// from `first_omitted_tick` on.
 void check_logged_requests(const VerifierInput& evidence, const LogInterpreter& interpreter,
-                           const std::set<ShowFrame>& sink_run_starts, LogIndex majority_index,
-                           VerificationReport& report);
+                           const std::set<ShowFrame>& sink_run_starts, ShowFrame first_omitted_tick,
+                           LogIndex majority_index, VerificationReport& report);
 
 }  // namespace cuelock::verify

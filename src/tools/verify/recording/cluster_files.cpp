@@ -31,8 +31,8 @@ void truncate_to_common_time(ClusterLogs& logs) {
 }
 
 struct MergerInput {
-  MergerInput(const ClusterConfig& config, NodeId id, DamageList& damage)
-      : sink(id), reader(config.get_node(id).data_directory, damage) {}
+  MergerInput(const ClusterConfig& config, NodeId id, DamageList& damage, ShowFrame first_tick)
+      : sink(id), reader(config.get_node(id).data_directory, damage, first_tick) {}
 
   /// Adds blocks up to the first tick after `tick`. Later assertions concern only later ticks.
   Result<> read_past(std::optional<ShowFrame> tick, DisplayMerger& merger) {
@@ -95,45 +95,51 @@ Result<> require_frame_logs(const ClusterConfig& config) {
 
 Result<> read_sink_blocks(const ClusterConfig& config, NodeId sink,
                           const std::function<void(const FrameLogBlock&)>& handle_block,
-                          DamageList& damage) {
-  FrameLogReader reader(config.get_node(sink).data_directory, damage);
+                          DamageList& damage, TickRange range) {
+  FrameLogReader reader(config.get_node(sink).data_directory, damage, range.first);
   while (true) {
     const auto block = reader.read_block();
     if (!block) return tl::unexpected(block.error());
     if (!*block) return {};
     handle_block(block->value());
+    if (block->value().recorded.tick.tick >= range.end) return {};
   }
 }
 
 Result<> read_displayed_ticks(const ClusterConfig& config,
                               const std::function<void(const DisplayedTick&)>& handle_tick,
-                              DamageList& damage) {
-  const auto copy_frame = read_collection_file(config.directory);
-  if (!copy_frame) return tl::unexpected(copy_frame.error());
+                              DamageList& damage, TickRange range) {
+  const auto collection = read_collection_file(config.directory);
+  if (!collection) return tl::unexpected(collection.error());
+  const auto copy_frame = collection->start_frame;
   DisplayMerger merger(config.rig);
   std::deque<MergerInput> inputs;
   ShowFrame first_complete_tick(INT64_MIN);
   for (const NodeId sink : config.rig.list_sinks()) {
-    MergerInput& input = inputs.emplace_back(config, sink, damage);
+    MergerInput& input = inputs.emplace_back(config, sink, damage, range.first);
     if (const auto result = input.read_past(std::nullopt, merger); !result) return result;
-    if (input.last_tick && has_rotated_frame_logs(config, sink))
+    if (input.last_tick &&
+        (input.reader.has_skipped_parts() || has_rotated_frame_logs(config, sink)))
       first_complete_tick = std::max(first_complete_tick, *input.last_tick);
   }
   while (auto displayed = merger.take_tick()) {
     const ShowFrame tick = displayed->tick.tick;
     if (tick == first_complete_tick) displayed->follows_outage = true;
-    if (tick >= first_complete_tick) handle_tick(*displayed);
+    if (tick >= first_complete_tick) {
+      handle_tick(*displayed);
+      if (tick >= range.end) return {};
+    }
     for (MergerInput& input : inputs) {
       if (const auto result = input.read_past(tick, merger); !result) return result;
       // `collect` copies one sink after another. This one was still presenting when its copy ended.
-      if (input.last_tick == tick && *copy_frame && tick + 1 >= **copy_frame) return {};
+      if (input.last_tick == tick && copy_frame && tick + 1 >= *copy_frame) return {};
     }
   }
   return {};
 }
 
 Result<> read_frame_logs(const ClusterConfig& config, const TickHandler& handle_tick,
-                         DamageList& damage) {
+                         DamageList& damage, TickRange range) {
   const auto handle_displayed = [&](const DisplayedTick& displayed) {
     handle_tick({displayed.tick, displayed.dropped_count}, displayed.follows_outage);
   };
@@ -141,8 +147,8 @@ Result<> read_frame_logs(const ClusterConfig& config, const TickHandler& handle_
     if (!block.recorded.assertion) handle_tick(block.recorded, block.is_first_of_run);
   };
   return config.rig.has_sink_pairs()
-             ? read_displayed_ticks(config, handle_displayed, damage)
-             : read_sink_blocks(config, config.rig.get_first_sink(), handle_block, damage);
+             ? read_displayed_ticks(config, handle_displayed, damage, range)
+             : read_sink_blocks(config, config.rig.get_first_sink(), handle_block, damage, range);
 }
 
 }  // namespace cuelock

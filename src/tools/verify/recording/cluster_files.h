@@ -13,6 +13,12 @@
 
 namespace cuelock {
 
+/// The ticks that a caller needs. It also gets some earlier ones, and the first later one.
+struct TickRange {
+  ShowFrame first;
+  ShowFrame end{INT64_MAX};
+};
+
 /// A damaged log contributes the entries before the damage.
 [[nodiscard]] Result<ClusterLogs> read_cluster_logs(const ClusterConfig& config,
                                                     DamageList& damage);
@@ -26,18 +32,19 @@ namespace cuelock {
 
 [[nodiscard]] Result<> read_sink_blocks(
     const ClusterConfig& config, NodeId sink,
-    const std::function<void(const FrameLogBlock&)>& handle_block, DamageList& damage);
+    const std::function<void(const FrameLogBlock&)>& handle_block, DamageList& damage,
+    TickRange range = {});
 
 /// For a rig with sink pairs. It omits the ticks that any sink's log lacks because of rotation or
 /// because it was copied earlier.
 [[nodiscard]] Result<> read_displayed_ticks(
     const ClusterConfig& config, const std::function<void(const DisplayedTick&)>& handle_tick,
-    DamageList& damage);
+    DamageList& damage, TickRange range = {});
 
 using TickHandler = std::function<void(const RecordedTick& recorded, bool first_of_sink_run)>;
 
 /// Passes the ticks of the only sink, or the displayed ones, to `handle_tick`.
 [[nodiscard]] Result<> read_frame_logs(const ClusterConfig& config, const TickHandler& handle_tick,
-                                       DamageList& damage);
+                                       DamageList& damage, TickRange range = {});
 
 }  // namespace cuelock

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "runtime/frame_log_search.h"
 #include "system/system_call.h"
 
 namespace cuelock {
@@ -20,7 +21,8 @@ std::optional<ShowFrame> find_first_tick(const std::vector<std::filesystem::path
 
 }  // namespace
 
-FrameLogReader::FrameLogReader(const std::filesystem::path& data_directory, DamageList& damage)
+FrameLogReader::FrameLogReader(const std::filesystem::path& data_directory, DamageList& damage,
+                               ShowFrame first_tick)
     : damage_(damage) {
   const auto directories = list_recording_directories(data_directory);
   ShowFrame end_tick(INT64_MAX);
@@ -44,6 +46,11 @@ FrameLogReader::FrameLogReader(const std::filesystem::path& data_directory, Dama
     if (directory != directories.front())
       end_tick = std::min(end_tick, find_first_tick(paths).value_or(end_tick));
   }
+  std::vector<std::filesystem::path> all_paths;
+  std::ranges::transform(unread_parts_, std::back_inserter(all_paths), &Part::path);
+  skipped_part_count_ = count_earlier_frame_logs(all_paths, first_tick);
+  unread_parts_.erase(unread_parts_.begin(),
+                      unread_parts_.begin() + static_cast<std::ptrdiff_t>(skipped_part_count_));
 }
 
 Result<std::optional<FrameLogBlock>> FrameLogReader::read_block() {

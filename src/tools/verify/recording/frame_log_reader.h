@@ -22,13 +22,16 @@ struct FrameLogBlock {
 /// Reads the frame logs of one sink in order: those of its former hosts, then its own.
 class FrameLogReader {
  public:
-  /// `damage` must outlive the reader.
-  FrameLogReader(const std::filesystem::path& data_directory, DamageList& damage);
+  /// It skips the parts that say nothing about the ticks from `first_tick` on. `damage` must
+  /// outlive the reader.
+  FrameLogReader(const std::filesystem::path& data_directory, DamageList& damage,
+                 ShowFrame first_tick = {});
   FrameLogReader(const FrameLogReader&) = delete;
   FrameLogReader& operator=(const FrameLogReader&) = delete;
 
   /// Nothing after the last one. Ticks in damaged bytes count as dropped.
   [[nodiscard]] Result<std::optional<FrameLogBlock>> read_block();
+  [[nodiscard]] bool has_skipped_parts() const { return skipped_part_count_ > 0; }
 
  private:
   struct Part {
@@ -46,6 +49,7 @@ class FrameLogReader {
 
   DamageList& damage_;
   std::deque<Part> unread_parts_;
+  std::size_t skipped_part_count_ = 0;
   Part part_;
   std::ifstream input_;
   std::optional<FrameLogDecoder> decoder_;

@@ -69,17 +69,22 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   DamageList log_damage;
   auto evidence = read_evidence(config, options, log_damage);
   if (!evidence) return tl::unexpected(evidence.error());
-  const auto copy_frame = read_collection_file(config.directory);
-  if (!copy_frame) return tl::unexpected(copy_frame.error());
+  const auto collection = read_collection_file(config.directory);
+  if (!collection) return tl::unexpected(collection.error());
+  // The checks of a client history follow the sink's clock through every performance.
+  const bool needs_all_ticks = !evidence->history.attempts.empty();
   verify::MediaDigests digests(config);
   evidence->get_media_digest = [&](MediaPosition position) { return digests.get_digest(position); };
   evidence->read_media_frame = [&](MediaPosition position) { return digests.read_frame(position); };
 
   Verifier verifier(std::move(*evidence));
-  auto performance = options.performance ? verifier.select_performance(*options.performance)
-                                         : RecordedPerformance();
+  const auto number = options.performance ? options.performance : collection->performance;
+  auto performance = number ? verifier.select_performance(*number) : RecordedPerformance();
   if (options.range) performance = verifier.select_range(*options.range);
   if (!performance) return tl::unexpected(performance.error());
+  TickRange range;
+  if (!needs_all_ticks)
+    range = {performance->start_frame, performance->end_frame.value_or(range.end)};
   DamageList frame_damage;
   DamageList new_damage;
   ShowFrame first_unread_tick;
@@ -107,10 +112,11 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
     observe_tick(displayed.tick);
   };
   const auto result = config.rig.has_sink_pairs()
-                          ? read_displayed_ticks(config, check_displayed, new_damage)
-                          : read_frame_logs(config, check_tick, new_damage);
+                          ? read_displayed_ticks(config, check_displayed, new_damage, range)
+                          : read_frame_logs(config, check_tick, new_damage, range);
   if (!result) return tl::unexpected(result.error());
   classify_damage(std::nullopt);
+  if (first_unread_tick > range.end) verifier.omit_later_ticks();
   if (const auto& error = digests.get_error()) return tl::unexpected(*error);
   if (count_frame_log_bytes(config) != initial_byte_count) {
     return make_error("the sink of {} is still recording; stop the cluster first",
@@ -118,7 +124,8 @@ Result<VerificationReport> verify_recording(const ClusterConfig& config,
   }
 
   VerificationReport report = verifier.finish_report();
-  if (*copy_frame) check_copy_end(**copy_frame, first_unread_tick, config.rig, report);
+  if (const auto copy_frame = collection->start_frame)
+    check_copy_end(*copy_frame, first_unread_tick, config.rig, report);
   if (options.observe_request) verifier.visit_requests(options.observe_request);
   for (const auto& message : frame_damage) {
     report.add_violation(Check::kDamagedRecording, "{}", message);

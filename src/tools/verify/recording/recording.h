@@ -22,7 +22,8 @@ struct VerifyOptions {
   std::function<void(const DisplayedTick&)> observe_displayed_tick;
   /// If set, receives every logged request in log order, after the last tick.
   RequestObserver observe_request;
-  /// Limits the report and the observers to the performance with this number.
+  /// Limits the report and the observers to the performance with this number. The default is the
+  /// one that `collect --latest` copied.
   std::optional<std::int64_t> performance;
   /// Limits them to these ticks and entries instead; see Verifier::select_range.
   std::optional<RecordedPerformance> range;
