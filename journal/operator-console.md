@@ -24,7 +24,7 @@ message of its connection, and discards one that is 500 ms slower.
 
 A voter's alarms include some that only it can know, such as a GO that it could not log. Passing them between voters would fail in the partitions that
 cause them. The page already polls every node, so it merges them, in the order of the rig. They are up to 2 s old, and a page that reaches
-only one voter has only that voter's. The merge also showed that no page had ever displayed `sink_feed_stalled`, which only a sink raises.
+only one voter has only that voter's. Before the merge, no voter's page displayed `sink_feed_stalled`, which only a sink raises.
 
 ## The wall
 

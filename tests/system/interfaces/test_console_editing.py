@@ -177,6 +177,8 @@ def test_page_shows_a_rehearsal_waits_a_panic_past_a_dialog_and_a_dark_stage(clu
     assert page.driver.execute_script(COUNT_CLIPPED_SCRIPT, "#cues b") == 0
     cluster.run_command("go", "102.5")
     page.wait_for_text("#cues > :nth-child(2)", "loop")
+    assert page.find_element("#cues [role=option] > span").size["width"] > 150
+    assert page.find_element("#surface-layers").size["width"] > 700
     page.wait_for_text("#cues > :nth-child(3)", "in 9:")
 
     page.click_button("#performance")
