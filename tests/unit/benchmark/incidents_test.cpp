@@ -22,14 +22,15 @@ struct IncidentsTest : testing::Test {
 
   void add_acknowledgement(Duration intended_at, Duration replied_at, int frame) {
     attempts.push_back(
-        {.intended_at = LocalTime(intended_at),
+        {.request = {.request_id = std::to_string(attempts.size())},
+         .intended_at = LocalTime(intended_at),
          .replied_at = LocalTime(replied_at),
          .reply = Reply{.status = ReplyStatus::kAcknowledged, .assigned_frame = ShowFrame(frame)}});
   }
 
   [[nodiscard]] std::vector<std::int64_t> list_costs() const {
     return list_spurious_election_costs(std::array{LogPosition{Term(3), LogIndex(7)}}, faults,
-                                        attempts, ticks, make_test_rig(2));
+                                        CueTable(attempts).list_cues(), ticks, make_test_rig(2));
   }
 
   TickSummaries ticks;

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "config/cluster_file.h"
+#include "deploy/collect_logs.h"
+#include "system/clock.h"
 #include "verify/checks/stall_index.h"
 #include "verify/recording/evidence_files.h"
 #include "verify/recording/recording.h"
@@ -12,6 +15,10 @@ namespace {
 constexpr Duration kMaxClockOffset = 1000h;
 /// A trace takes the show time and the idle round trip from clock probes, which are 250 ms apart.
 constexpr Duration kTraceSettlingTime = 2s;
+/// Each part of a long load is planned half of this before its start.
+constexpr Duration kLoadPartDuration = 20s;
+constexpr Duration kSpoolInterval = 1s;
+constexpr Duration kUnhealthyStatusTimeout = 60s;
 
 std::vector<Duration> draw_clock_offsets(const Rig& rig, const BenchmarkOptions& options) {
   std::vector<Duration> offsets(rig.get_node_count());
@@ -20,6 +27,14 @@ std::vector<Duration> draw_clock_offsets(const Rig& rig, const BenchmarkOptions&
   std::uniform_int_distribution<Duration::rep> distribution(1, kMaxClockOffset.count());
   std::ranges::generate(offsets, [&] { return Duration(distribution(generator)); });
   return offsets;
+}
+
+bool is_undecided(const ClientAttempt& attempt) {
+  return !attempt.reply || (!is_decided(*attempt.reply) && attempt.reply->log_index == LogIndex());
+}
+
+void shift_times(Duration offset, auto&... times) {
+  ((times += offset), ...);
 }
 
 }  // namespace
@@ -56,16 +71,8 @@ void Benchmark::start_show() {
 
 BenchmarkResult Benchmark::finish_show(const TickObserver& tick_observer,
                                        const RequestObserver& request_observer) {
-  ShowFrame last_cue_frame;
-  for (const auto& attempt : wait_for_replies()) {
-    last_cue_frame =
-        std::max(last_cue_frame, get_acknowledged_frame(attempt).value_or(ShowFrame()));
-  }
-  auto status = cluster_.wait_until_healthy();
-  while (status.show_frame <= last_cue_frame + 1) {
-    cluster_.sleep_for(SupervisedCluster::kPollInterval);
-    status = cluster_.wait_until_healthy();
-  }
+  const auto status = wait_for_last_cue();
+  cues_.add_attempts(history_.attempts);
   const auto recording = options_.uses_running_rig() ? leave_running_rig(status) : stop_cluster();
   write_evidence_files(recording);
   // A displayed tick has the first sink's time, which is extrapolated while that sink is down.
@@ -104,11 +111,11 @@ BenchmarkResult Benchmark::finish_show(const TickObserver& tick_observer,
       .report = report,
       .strict = options_.strict,
       .missing_evidence = evidence_.list_missing(report),
-      .cues = compute_cue_statistics(history_.attempts, excluded_ids_, ticks_, get_rig()),
+      .cues = compute_cue_statistics(list_cues(), ticks_, get_rig()),
       .election_count = status.term - initial_status_.term,
       .reschedule_count = count_reschedules(log, initial_status_.release_index),
       .spurious_election_costs =
-          list_spurious_election_costs(term_starts, faults_, history_.attempts, ticks_, get_rig()),
+          list_spurious_election_costs(term_starts, faults_, cues_.list_cues(), ticks_, get_rig()),
       .duration = (status.show_frame.value() - initial_status_.show_frame.value()) *
                   get_rig().frame_rate.get_period(),
       .stall_duration = verify::StallIndex(stalls_).measure_overlap({kDistantPast, kDistantFuture}),
@@ -122,6 +129,35 @@ BenchmarkResult Benchmark::finish_show(const TickObserver& tick_observer,
               ? std::optional(ExclusionCounts{std::ssize(exclusions),
                                               std::ranges::count_if(exclusions, is_spurious)})
               : std::nullopt};
+}
+
+ClusterStatus Benchmark::wait_for_last_cue() {
+  ShowFrame last_cue_frame;
+  for (const auto& attempt : wait_for_replies()) {
+    last_cue_frame =
+        std::max(last_cue_frame, get_acknowledged_frame(attempt).value_or(ShowFrame()));
+  }
+  const auto is_after_cue = [&](const ClusterStatus& status) {
+    return status.show_frame > last_cue_frame + 1;
+  };
+  try {
+    auto status = cluster_.wait_until_healthy();
+    for (; !is_after_cue(status); status = cluster_.wait_until_healthy())
+      cluster_.sleep_for(SupervisedCluster::kPollInterval);
+    return status;
+  } catch (const std::runtime_error& error) {
+    // A node that stays down must not cost the figures of a long run.
+    if (!options_.uses_running_rig()) throw;
+    evidence_.report_missing(fmt::format("a healthy rig after the load: {}", error.what()));
+    return unwrap_result(
+        ClusterClient(get_config()).wait_until(is_after_cue, kUnhealthyStatusTimeout));
+  }
+}
+
+std::vector<CueTimes> Benchmark::list_cues(const CueTable::IdPredicate& predicate) const {
+  return cues_.list_cues([&](const std::string& request_id) {
+    return !excluded_ids_.contains(request_id) && (!predicate || predicate(request_id));
+  });
 }
 
 CueStatistics Benchmark::compute_statistics(const AttemptPredicate& predicate) const {
@@ -139,6 +175,46 @@ TimeInterval Benchmark::start_submissions(std::vector<Submission> submissions) {
   const auto last_offset = submissions.back().offset;
   const auto start = load_generator_.start_load(std::move(submissions));
   return {.start = start + first_offset, .end = start + last_offset};
+}
+
+TimeInterval Benchmark::run_load(Duration duration, const LoadPlanner& plan_part) {
+  auto first_part = plan_part(std::min(duration, kLoadPartDuration));
+  const auto first_offset = first_part.at(0).offset;
+  auto interval = start_submissions(std::move(first_part));
+  const LocalTime start = interval.start - first_offset;
+  // A status has tens of packets, which would delay the sink's other traffic.
+  progress_.postpone_status(start + duration);
+  for (Duration offset = kLoadPartDuration; offset < duration; offset += kLoadPartDuration) {
+    while (read_slewed_clock() < start + offset - (kLoadPartDuration / 2)) {
+      cluster_.sleep_for(kSpoolInterval);
+      spool_attempts();
+    }
+    auto part = plan_part(std::min(duration - offset, kLoadPartDuration));
+    interval.end = start + offset + part.back().offset;
+    load_generator_.return_to_assigned_voters();
+    load_generator_.start_load(std::move(part), start + offset);
+    progress_.print_event(
+        fmt::format("{} acknowledgements", load_generator_.count_acknowledgements()));
+  }
+  return interval;
+}
+
+void Benchmark::spool_attempts() {
+  if (spool_path_.empty()) {
+    spool_path_ = fmt::format("{}-{}", options_.keep_directory.string(), kHistoryFileName);
+    create_directories(absolute(spool_path_).parent_path());
+    write_history_file(spool_path_, {.complete = history_.complete}, get_rig());
+  }
+  ClientHistory part{load_generator_.take_attempts()};
+  cues_.add_attempts(part.attempts);
+  // An overloaded rig causes any number of these, and no check of an incomplete history uses them.
+  if (!history_.complete) std::erase_if(part.attempts, is_undecided);
+  const ClockOffset clock = list_sink_clocks().front();
+  for (auto& attempt : part.attempts) {
+    shift_times(clock.get_offset(attempt.intended_at), attempt.intended_at, attempt.sent_at,
+                attempt.replied_at);
+  }
+  append_history_file(spool_path_, part, get_rig());
 }
 
 std::size_t Benchmark::run_unrecorded_load(const LoadPattern& pattern) {
@@ -199,17 +275,24 @@ SurfaceId Benchmark::draw_fault_surface() {
   return SurfaceId((surface.value + 1) % get_rig().surfaces.size());
 }
 
+std::vector<ClockOffset> Benchmark::list_sink_clocks() const {
+  std::vector<ClockOffset> clocks;
+  for (const NodeId sink : get_rig().list_sinks()) {
+    clocks.push_back(
+        options_.uses_running_rig()
+            ? clock_samplers_.at(get_rig().get_sink_index(sink)).get_offset()
+            : ClockOffset({{.offset = clock_offsets_.at(get_rig().get_node_index(sink))}}));
+  }
+  return clocks;
+}
+
 Benchmark::Recording Benchmark::stop_cluster() {
   const auto player_peak_rss_kb = read_player_peak_rss_kb(cluster_);
   progress_.print_event("Stopping the cluster and verifying every recorded frame");
   cluster_.stop_all_nodes();
   for (const auto& [start, end] : stall_probe_.list_stalls()) stalls_.emplace_back(start, end);
-  std::vector<ClockOffset> sink_clocks;
-  for (const NodeId sink : get_rig().list_sinks())
-    sink_clocks.push_back(
-        ClockOffset({{.offset = clock_offsets_.at(get_rig().get_node_index(sink))}}));
   return {.config = get_config(),
-          .sink_clocks = std::move(sink_clocks),
+          .sink_clocks = list_sink_clocks(),
           .usage = ProcessUsage{.player_peak_rss_kb = player_peak_rss_kb,
                                 .player_cpu_share = read_player_cpu_share(cluster_),
                                 .leader_cpu_share = cluster_.get_leader_cpu_share(),
@@ -218,15 +301,19 @@ Benchmark::Recording Benchmark::stop_cluster() {
 
 /// This machine's stalls are not those of the rig, so they exempt no tick.
 Benchmark::Recording Benchmark::leave_running_rig(const ClusterStatus& final_status) {
-  std::vector<ClockOffset> sink_clocks;
-  std::ranges::transform(clock_samplers_, std::back_inserter(sink_clocks),
-                         &SinkClockSampler::finish_sampling);
+  for (auto& sampler : clock_samplers_) sampler.finish_sampling();
   progress_.print_event(stage_guard_.value().clear_stage());
   progress_.print_event("Collecting the logs and verifying every frame of this run");
-  auto config = unwrap_result(collect_recording(get_config(), options_.keep_directory));
+  for (const auto& [name, byte_count, is_former_host] :
+       unwrap_result(collect_logs(get_config(), options_.keep_directory))) {
+    if (!byte_count && !is_former_host)
+      evidence_.report_missing(fmt::format("the logs of {}", byte_count.error().message));
+  }
+  progress_.print_event("Collected the logs");
+  auto config = unwrap_result(load_cluster_config(options_.keep_directory));
   if (rig_tracer_) rig_tracer_->write_traces(config);
   return {.config = std::move(config),
-          .sink_clocks = std::move(sink_clocks),
+          .sink_clocks = list_sink_clocks(),
           .range = RecordedPerformance{.start_frame = first_status_.show_frame.value(),
                                        .start_index = first_status_.release_index + 1,
                                        .end_frame = final_status.show_frame,
@@ -243,17 +330,20 @@ void Benchmark::write_evidence_files(const Recording& recording) {
   // Only a cluster on this machine has cut-offs and stalls, and its offset is constant.
   const Duration constant_offset = recording.sink_clocks.front().get_offset({});
   const auto shift_evidence = [&](int sign) {
-    const auto shift_times = [=](Duration offset, auto&... times) {
-      ((times += sign * offset), ...);
-    };
     for (auto offset = offsets.begin(); auto& attempt : history_.attempts)
-      shift_times(*offset++, attempt.intended_at, attempt.sent_at, attempt.replied_at);
+      shift_times(sign * *offset++, attempt.intended_at, attempt.sent_at, attempt.replied_at);
     for (auto& [voters, interval] : history_.cut_offs)
-      shift_times(constant_offset, interval.start, interval.end);
-    for (auto& stall : stalls_) shift_times(constant_offset, stall.start, stall.end);
+      shift_times(sign * constant_offset, interval.start, interval.end);
+    for (auto& stall : stalls_) shift_times(sign * constant_offset, stall.start, stall.end);
   };
   shift_evidence(1);
-  write_history_file(recording.config.directory / kHistoryFileName, history_, get_rig());
+  const auto history_path = recording.config.directory / kHistoryFileName;
+  if (spool_path_.empty()) {
+    write_history_file(history_path, history_, get_rig());
+  } else {
+    append_history_file(spool_path_, history_, get_rig());
+    rename(spool_path_, history_path);
+  }
   write_stalls_file(recording.config.directory / kStallsFileName, stalls_);
   shift_evidence(-1);
 }
@@ -262,11 +352,11 @@ ClockAccuracy Benchmark::compute_clock_accuracy(std::span<const ClockOffset> sin
   Duration error_bound{};
   for (const auto& clock : sink_clocks)
     error_bound = std::max(error_bound, clock.get_error_bound());
+  const auto cues = list_cues();
   const auto compute_on_time_percent = [&](Duration error) {
     TickSummaries ticks = ticks_;
     for (auto& [frame, tick] : ticks) tick.nominal_start += error;
-    return compute_cue_statistics(history_.attempts, excluded_ids_, ticks, get_rig())
-        .get_on_time_percent();
+    return compute_cue_statistics(cues, ticks, get_rig()).get_on_time_percent();
   };
   return {.error_bound = error_bound,
           .min_on_time_percent = compute_on_time_percent(error_bound),

@@ -25,6 +25,8 @@ class Benchmark {
  public:
   using TickObserver = std::function<void(const ClosedTick&)>;
   using AttemptPredicate = std::function<bool(const ClientAttempt&)>;
+  /// Returns submissions for this duration, in ascending order of offset.
+  using LoadPlanner = std::function<std::vector<Submission>(Duration)>;
 
   Benchmark(ClusterConfig config, BenchmarkOptions options, const TerminationSignal& termination,
             ProgressDisplay& progress);
@@ -37,7 +39,8 @@ class Benchmark {
                                             const RequestObserver& request_observer = {});
   /// The ticks that `finish_show` has read, including the one that it is passing to its observer.
   [[nodiscard]] const TickSummaries& get_ticks() const { return ticks_; }
-  /// Both require `finish_show`.
+  /// These three require `finish_show`. Only `list_cues` covers a long `run_load`.
+  [[nodiscard]] std::vector<CueTimes> list_cues(const CueTable::IdPredicate& predicate = {}) const;
   [[nodiscard]] CueStatistics compute_statistics(const AttemptPredicate& predicate) const;
   [[nodiscard]] std::vector<std::string> list_defects() const {
     return describe_defects(ticks_, faults_, stalls_, get_rig().frame_rate.get_period());
@@ -47,6 +50,9 @@ class Benchmark {
   TimeInterval start_load(const LoadPattern& pattern);
   /// The same for submissions in ascending order of offset.
   TimeInterval start_submissions(std::vector<Submission> submissions);
+  /// Sends a load of any length, which it plans a part at a time. Returns when the last part has
+  /// started. The attempts of earlier parts leave the history in memory for a file.
+  TimeInterval run_load(Duration duration, const LoadPlanner& plan_part);
   /// Sends `pattern` and returns the number of acknowledged cues. The attempts are discarded, so
   /// the statistics omit these cues, and the verifier checks their execution but not their replies.
   [[nodiscard]] std::size_t run_unrecorded_load(const LoadPattern& pattern);
@@ -106,6 +112,11 @@ class Benchmark {
     std::optional<ProcessUsage> usage;
   };
 
+  /// Returns a status from after the frame of the last cue.
+  [[nodiscard]] ClusterStatus wait_for_last_cue();
+  [[nodiscard]] std::vector<ClockOffset> list_sink_clocks() const;
+  /// Moves the attempts that have ended to `cues_` and `spool_path_`.
+  void spool_attempts();
   [[nodiscard]] Recording stop_cluster();
   [[nodiscard]] Recording leave_running_rig(const ClusterStatus& final_status);
   void write_evidence_files(const Recording& recording);
@@ -125,6 +136,10 @@ class Benchmark {
   StallProbe stall_probe_;
 
   ClientHistory history_{.complete = !options_.uses_running_rig()};
+  /// The history file of a long load, until the recording has a directory. It survives an abort.
+  std::filesystem::path spool_path_;
+  /// Of the spooled attempts, and after `finish_show` of all.
+  CueTable cues_;
   std::unordered_set<std::string> excluded_ids_;
   std::optional<SurfaceId> excluded_surface_;
   FaultEvidence evidence_;

@@ -8,7 +8,6 @@
 #include "base/hash.h"
 #include "client/text_format.h"
 #include "config/media_versions.h"
-#include "deploy/collect_logs.h"
 #include "maintenance/maintenance_client.h"
 
 namespace cuelock {
@@ -140,16 +139,6 @@ std::string StageGuard::clear_stage() {
              ? "Stopped every layer, so the stage is empty again"
              : fmt::format("Clips may still be playing; run `cuelock panic`. The stop failed: {}",
                            result.error().message);
-}
-
-Result<ClusterConfig> collect_recording(const ClusterConfig& config,
-                                        const std::filesystem::path& directory) {
-  const auto nodes = collect_logs(config, directory);
-  if (!nodes) return tl::unexpected(nodes.error());
-  for (const auto& [name, byte_count, is_former_host] : *nodes) {
-    if (!byte_count && !is_former_host) return tl::unexpected(byte_count.error());
-  }
-  return load_cluster_config(directory);
 }
 
 }  // namespace cuelock

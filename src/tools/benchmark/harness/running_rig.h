@@ -39,8 +39,4 @@ class StageGuard {
   bool is_cleared_ = false;
 };
 
-/// Copies the rig's logs to the new `directory`. Fails unless every voter answers.
-[[nodiscard]] Result<ClusterConfig> collect_recording(const ClusterConfig& config,
-                                                      const std::filesystem::path& directory);
-
 }  // namespace cuelock

@@ -20,14 +20,19 @@ SinkClockSampler::SinkClockSampler(const ClusterConfig& config, NodeId sink)
   });
 }
 
-ClockOffset SinkClockSampler::finish_sampling() {
-  thread_ = {};
-  unwrap_result(add_sample());
+ClockOffset SinkClockSampler::get_offset() const {
+  const std::scoped_lock lock(samples_mutex_);
   return ClockOffset(samples_);
+}
+
+void SinkClockSampler::finish_sampling() {
+  thread_ = {};
+  std::ignore = add_sample();
 }
 
 Result<> SinkClockSampler::add_sample() {
   return client_.read_clock().map([&](const ClockReading& reading) {
+    const std::scoped_lock lock(samples_mutex_);
     samples_.push_back(make_offset_sample(reading.sent_at, reading.time, reading.replied_at));
   });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <thread>
 
 #include "benchmark/results/clock_offset.h"
@@ -14,14 +15,16 @@ class SinkClockSampler {
   /// Takes the first sample, or throws std::runtime_error. `config` must outlive the sampler.
   SinkClockSampler(const ClusterConfig& config, NodeId sink);
 
-  /// Stops the thread and takes the last sample, or throws std::runtime_error.
-  [[nodiscard]] ClockOffset finish_sampling();
+  /// From the samples so far.
+  [[nodiscard]] ClockOffset get_offset() const;
+  /// Stops the thread, and takes a last sample if the sink answers.
+  void finish_sampling();
 
  private:
   Result<> add_sample();
 
   const MaintenanceClient client_;
-  /// Belongs to the thread while that runs.
+  mutable std::mutex samples_mutex_;
   std::vector<OffsetSample> samples_;
   std::jthread thread_;
 };

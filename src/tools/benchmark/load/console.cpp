@@ -13,7 +13,6 @@
 #include "api/json_reader.h"
 #include "api/reply_json.h"
 #include "api/request_json.h"
-#include "base/invariant.h"
 #include "client/cluster_client.h"
 #include "runtime/scheduling.h"
 #include "system/clock.h"
@@ -93,12 +92,19 @@ Console::~Console() {
 
 void Console::open_connections(std::size_t connection_count, NodeId voter) {
   asio::post(context_, [this, voter] {
-    current_voter_ = voter;
+    current_voter_ = assigned_voter_ = voter;
     idle_connections_.clear();
   });
   std::vector<ExchangePointer> exchanges(connection_count);
   std::ranges::generate(exchanges, [this] { return prepare_exchange({}); });
   start_exchanges(std::move(exchanges), read_slewed_clock());
+}
+
+void Console::return_to_assigned_voter() {
+  asio::post(context_, [this] {
+    if (std::exchange(current_voter_, assigned_voter_) != assigned_voter_)
+      idle_connections_.clear();
+  });
 }
 
 Console::ExchangePointer Console::prepare_exchange(Submission submission) {
@@ -124,7 +130,8 @@ bool Console::is_idle() const {
 }
 
 std::deque<ClientAttempt> Console::take_attempts() {
-  CUELOCK_INVARIANT(is_idle());
+  std::ignore = is_idle();  // Rethrows the exception of the thread.
+  const std::scoped_lock lock(attempts_mutex_);
   return std::exchange(attempts_, {});
 }
 
@@ -165,9 +172,13 @@ void Console::begin_attempt(const ExchangePointer& exchange) {
     return;
   }
   exchange->sent_at = read_slewed_clock();
-  exchange->connection =
-      std::make_unique<Connection>(asio::ip::tcp::socket(context_, asio::ip::tcp::v4()));
+  exchange->connection = std::make_unique<Connection>(asio::ip::tcp::socket(context_));
   auto& socket = exchange->connection->socket;
+  // The unanswered requests to an overloaded rig can exhaust the descriptors.
+  if (error_code error; socket.open(asio::ip::tcp::v4(), error)) {
+    finish_attempt(exchange, false);
+    return;
+  }
   socket.set_option(asio::ip::tcp::no_delay(true));
   const auto& endpoint = endpoints_.at(exchange->voter.value);
   if (endpoint.address().is_loopback()) {
@@ -260,6 +271,7 @@ std::vector<Request> Console::record_attempts(Exchange& exchange, bool answered)
       if (reply->status == ReplyStatus::kAcknowledged) ++acknowledgement_count_;
     }
     if (!reply || !is_decided(*reply)) undecided_cues.push_back(cue);
+    const std::scoped_lock lock(attempts_mutex_);
     attempts_.push_back({.request = std::move(cue),
                          .voter = exchange.voter,
                          .intended_at = exchange.intended_at,

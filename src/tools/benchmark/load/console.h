@@ -6,6 +6,7 @@
 #include <deque>
 #include <future>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,7 @@ class Console {
   ~Console();
 
   void open_connections(std::size_t connection_count, NodeId voter);
+  void return_to_assigned_voter();
   [[nodiscard]] ExchangePointer prepare_exchange(Submission submission);
   void start_exchanges(std::vector<ExchangePointer> exchanges, LocalTime start);
 
@@ -57,12 +59,14 @@ class Console {
   std::vector<boost::asio::ip::tcp::endpoint> endpoints_;  ///< Indexed by NodeId.
   std::atomic<std::size_t> pending_count_ = 0;
   std::atomic<std::size_t> acknowledgement_count_ = 0;
+  std::mutex attempts_mutex_;
+  std::deque<ClientAttempt> attempts_;
   boost::asio::io_context context_{1};
 
   // Only the console's thread uses these members while `pending_count_` is not 0.
   NodeId current_voter_;
+  NodeId assigned_voter_ = current_voter_;
   std::vector<std::unique_ptr<Connection>> idle_connections_;  ///< To `current_voter_`.
-  std::deque<ClientAttempt> attempts_;
   std::size_t unanswered_count_ = 0;
   /// Acknowledged exchanges whose replies are not decoded yet.
   std::vector<ExchangePointer> deferred_exchanges_;

@@ -41,7 +41,8 @@ void LoadGenerator::open_redundant_connections(std::size_t request_count) {
   open_connections(request_count, config_.rig.list_nodes(Role::kVoter));
 }
 
-LocalTime LoadGenerator::start_load(std::vector<Submission> submissions) {
+LocalTime LoadGenerator::start_load(std::vector<Submission> submissions,
+                                    std::optional<LocalTime> start) {
   std::vector<std::vector<Console::ExchangePointer>> exchanges(consoles_.size());
   for (auto& submission : submissions) {
     const auto index = submission.console_index.value_or(submission_count_++ % console_count_);
@@ -49,12 +50,17 @@ LocalTime LoadGenerator::start_load(std::vector<Submission> submissions) {
       exchanges.at(second).push_back(consoles_.at(second)->prepare_exchange(submission));
     exchanges.at(index).push_back(consoles_[index]->prepare_exchange(std::move(submission)));
   }
-  const auto start =
-      read_slewed_clock() + kStartDelay + (std::ssize(submissions) * kStartDelayPerSubmission);
+  if (!start)
+    start =
+        read_slewed_clock() + kStartDelay + (std::ssize(submissions) * kStartDelayPerSubmission);
   for (std::size_t index = 0; index < consoles_.size(); ++index) {
-    consoles_[index]->start_exchanges(std::move(exchanges[index]), start);
+    consoles_[index]->start_exchanges(std::move(exchanges[index]), *start);
   }
-  return start;
+  return *start;
+}
+
+void LoadGenerator::return_to_assigned_voters() {
+  for (const auto& console : consoles_) console->return_to_assigned_voter();
 }
 
 bool LoadGenerator::is_idle() const {

@@ -28,13 +28,16 @@ class LoadGenerator {
   void open_redundant_connections(std::size_t request_count);
 
   /// Serialises `submissions` and assigns them to the consoles in turn. Returns the time to which
-  /// their offsets refer, which is a few milliseconds in the future.
-  LocalTime start_load(std::vector<Submission> submissions);
+  /// their offsets refer, which by default is a few milliseconds in the future.
+  LocalTime start_load(std::vector<Submission> submissions, std::optional<LocalTime> start = {});
+  /// Undoes the moves after failures, which would otherwise gather both copies of a request, and in
+  /// the end all consoles, on one voter.
+  void return_to_assigned_voters();
 
   /// Whether no submission or connection attempt is pending. Throws std::runtime_error if a console
   /// has received a response that is not a reply to a cue.
   [[nodiscard]] bool is_idle() const;
-  /// Requires `is_idle()`. Returns the attempts since the last call.
+  /// Returns the attempts that have ended since the last call. Throws as `is_idle` does.
   [[nodiscard]] std::vector<ClientAttempt> take_attempts();
   [[nodiscard]] std::size_t count_acknowledgements() const;
 

@@ -93,7 +93,7 @@ std::vector<std::string> list_missing_exclusions(std::span<const Exclusion> excl
 
 std::vector<std::int64_t> list_spurious_election_costs(std::span<const LogPosition> term_starts,
                                                        std::span<const InjectedFault> faults,
-                                                       std::span<const ClientAttempt> attempts,
+                                                       std::span<const CueTimes> cues,
                                                        const TickSummaries& ticks, const Rig& rig) {
   const auto period = rig.frame_rate.get_period();
   std::vector<std::int64_t> costs;
@@ -109,12 +109,12 @@ std::vector<std::int64_t> list_spurious_election_costs(std::span<const LogPositi
       continue;
     }
     Duration delay{};
-    for (const auto& attempt : attempts) {
-      const auto frame = get_acknowledged_frame(attempt);
-      if (frame && attempt.intended_at <= end && attempt.replied_at >= end - period &&
-          !attempt.request.delay_frames && ticks.contains(*frame)) {
-        delay = std::max(
-            delay, ticks.at(*frame).nominal_start - attempt.intended_at - get_on_time_limit(rig));
+    for (const CueTimes& cue : cues) {
+      const auto& frame = cue.assigned_frame;
+      if (frame && cue.intended_at <= end && cue.acknowledged_at >= end - period &&
+          !cue.has_delay && ticks.contains(*frame)) {
+        delay = std::max(delay,
+                         ticks.at(*frame).nominal_start - cue.intended_at - get_on_time_limit(rig));
       }
     }
     costs.push_back((delay + period - 1ns) / period);

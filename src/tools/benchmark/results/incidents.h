@@ -47,7 +47,7 @@ struct Exclusion {
 /// unanswered at the time missed its lead.
 [[nodiscard]] std::vector<std::int64_t> list_spurious_election_costs(
     std::span<const LogPosition> term_starts, std::span<const InjectedFault> faults,
-    std::span<const ClientAttempt> attempts, const TickSummaries& ticks, const Rig& rig);
+    std::span<const CueTimes> cues, const TickSummaries& ticks, const Rig& rig);
 
 /// One line per run of consecutive defective ticks that have the same cause. Ticks before the first
 /// good one belong to the start-up.

@@ -1,7 +1,6 @@
 #include "benchmark/results/statistics.h"
 
 #include <algorithm>
-#include <unordered_map>
 
 namespace cuelock {
 namespace {
@@ -9,37 +8,35 @@ namespace {
 /// A cue is on time if it is presented within the lead plus this transit time.
 constexpr Duration kTransitAllowance = 2ms;
 
-/// The earliest times over all attempts of one cue.
-struct CueTimes {
-  LocalTime intended_at = kDistantFuture;
-  LocalTime sent_at = kDistantFuture;
-  LocalTime acknowledged_at = kDistantFuture;
-  std::optional<ShowFrame> assigned_frame;
-  bool is_deferred = false;
-  bool is_refused = false;
-};
-
-std::unordered_map<std::string, CueTimes> merge_attempts(std::span<const ClientAttempt> attempts) {
-  std::unordered_map<std::string, CueTimes> cues;
-  for (const auto& attempt : attempts) {
-    auto& cue = cues[attempt.request.request_id];
-    cue.intended_at = std::min(cue.intended_at, attempt.intended_at);
-    cue.sent_at = std::min(cue.sent_at, attempt.sent_at);
-    if (const auto frame = get_acknowledged_frame(attempt)) {
-      cue.acknowledged_at = std::min(cue.acknowledged_at, attempt.replied_at);
-      cue.assigned_frame = frame;
-      cue.is_deferred = *frame != attempt.reply->requested_frame;
-    }
-    if (attempt.reply && attempt.reply->status == ReplyStatus::kRefused) cue.is_refused = true;
-  }
-  return cues;
-}
-
 }  // namespace
 
 std::optional<ShowFrame> get_acknowledged_frame(const ClientAttempt& attempt) {
   if (!attempt.reply || attempt.reply->status != ReplyStatus::kAcknowledged) return std::nullopt;
   return attempt.reply->assigned_frame;
+}
+
+void CueTable::add_attempts(std::span<const ClientAttempt> attempts) {
+  for (const auto& attempt : attempts) {
+    auto& cue = cues_[attempt.request.request_id];
+    cue.intended_at = std::min(cue.intended_at, attempt.intended_at);
+    cue.sent_at = std::min(cue.sent_at, attempt.sent_at);
+    cue.has_delay = attempt.request.delay_frames.has_value();
+    if (const auto frame = get_acknowledged_frame(attempt)) {
+      cue.acknowledged_at = std::min(cue.acknowledged_at, attempt.replied_at);
+      cue.assigned_frame = frame;
+      cue.is_deferred = *frame != attempt.reply->requested_frame;
+    }
+    if (attempt.reply && attempt.reply->status == ReplyStatus::kRefused)
+      cue.refusal_latencies.push_back(attempt.replied_at - attempt.intended_at);
+  }
+}
+
+std::vector<CueTimes> CueTable::list_cues(const IdPredicate& is_selected) const {
+  std::vector<CueTimes> cues;
+  for (const auto& [request_id, cue] : cues_) {
+    if (!is_selected || is_selected(request_id)) cues.push_back(cue);
+  }
+  return cues;
 }
 
 Percentiles compute_percentiles(std::vector<Duration> samples) {
@@ -77,17 +74,24 @@ double CueStatistics::compute_percent(std::int64_t count) const {
 CueStatistics compute_cue_statistics(std::span<const ClientAttempt> attempts,
                                      const std::unordered_set<std::string>& excluded_ids,
                                      const TickSummaries& ticks, const Rig& rig) {
+  const auto is_included = [&](const std::string& id) { return !excluded_ids.contains(id); };
+  return compute_cue_statistics(CueTable(attempts).list_cues(is_included), ticks, rig);
+}
+
+CueStatistics compute_cue_statistics(std::span<const CueTimes> cues, const TickSummaries& ticks,
+                                     const Rig& rig) {
   const auto period = rig.frame_rate.get_period();
   const auto limit = get_on_time_limit(rig);
   CueStatistics statistics;
   std::vector<Duration> send_delays;
   std::map<LocalTime, Duration> burst_latencies;
-  for (const auto& [request_id, cue] : merge_attempts(attempts)) {
-    if (excluded_ids.contains(request_id)) continue;
+  std::vector<Duration> refusal_latencies;
+  for (const CueTimes& cue : cues) {
+    std::ranges::copy(cue.refusal_latencies, std::back_inserter(refusal_latencies));
     ++statistics.cue_count;
     send_delays.push_back(cue.sent_at - cue.intended_at);
     if (!cue.assigned_frame) {
-      if (cue.is_refused) ++statistics.refused_count;
+      if (!cue.refusal_latencies.empty()) ++statistics.refused_count;
       continue;
     }
 
@@ -108,14 +112,6 @@ CueStatistics compute_cue_statistics(std::span<const ClientAttempt> attempts,
                          [](const auto& entry) { return entry.second; });
   statistics.acknowledgement_latency = compute_percentiles(std::move(latencies));
   statistics.send_delay = compute_percentiles(std::move(send_delays));
-
-  std::vector<Duration> refusal_latencies;
-  for (const auto& attempt : attempts) {
-    if (attempt.reply && attempt.reply->status == ReplyStatus::kRefused &&
-        !excluded_ids.contains(attempt.request.request_id)) {
-      refusal_latencies.push_back(attempt.replied_at - attempt.intended_at);
-    }
-  }
   statistics.refusal_count = std::ssize(refusal_latencies);
   statistics.refusal_latency = compute_percentiles(std::move(refusal_latencies));
   return statistics;
@@ -123,7 +119,7 @@ CueStatistics compute_cue_statistics(std::span<const ClientAttempt> attempts,
 
 Duration find_longest_gap(std::span<const ClientAttempt> attempts, TimeInterval interval) {
   std::vector<LocalTime> times{interval.start};
-  for (const auto& [request_id, cue] : merge_attempts(attempts)) {
+  for (const CueTimes& cue : CueTable(attempts).list_cues()) {
     if (interval.contains(cue.intended_at) && cue.assigned_frame)
       times.push_back(cue.acknowledged_at);
   }

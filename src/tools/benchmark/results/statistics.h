@@ -2,10 +2,12 @@
 
 // docs/results/benchmarks.md defines each figure. All times must be readings of one clock.
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
 #include <string>
+#include <unordered_map>
 #include <unordered_set>
 #include <vector>
 
@@ -16,6 +18,33 @@ namespace cuelock {
 
 /// The assigned frame, if `attempt` was acknowledged.
 [[nodiscard]] std::optional<ShowFrame> get_acknowledged_frame(const ClientAttempt& attempt);
+
+/// The earliest times over all attempts of one cue.
+struct CueTimes {
+  LocalTime intended_at = kDistantFuture;
+  LocalTime sent_at = kDistantFuture;
+  LocalTime acknowledged_at = kDistantFuture;
+  std::optional<ShowFrame> assigned_frame;
+  bool is_deferred = false;
+  /// The request has `delay_frames`.
+  bool has_delay = false;
+  std::vector<Duration> refusal_latencies;
+};
+
+/// What the figures need of the attempts, in a small fraction of their memory.
+class CueTable {
+ public:
+  using IdPredicate = std::function<bool(const std::string& request_id)>;
+
+  explicit CueTable(std::span<const ClientAttempt> attempts = {}) { add_attempts(attempts); }
+
+  void add_attempts(std::span<const ClientAttempt> attempts);
+  /// In any order.
+  [[nodiscard]] std::vector<CueTimes> list_cues(const IdPredicate& is_selected = {}) const;
+
+ private:
+  std::unordered_map<std::string, CueTimes> cues_;
+};
 
 /// By the nearest-rank method. All are 0 without samples.
 struct Percentiles {
@@ -71,6 +100,8 @@ struct CueStatistics {
 [[nodiscard]] CueStatistics compute_cue_statistics(
     std::span<const ClientAttempt> attempts, const std::unordered_set<std::string>& excluded_ids,
     const TickSummaries& ticks, const Rig& rig);
+[[nodiscard]] CueStatistics compute_cue_statistics(std::span<const CueTimes> cues,
+                                                   const TickSummaries& ticks, const Rig& rig);
 
 /// The longest time without an acknowledgement of a cue whose intended send time is in `interval`,
 /// from the start of `interval` to its end or the last such acknowledgement, whichever is later.

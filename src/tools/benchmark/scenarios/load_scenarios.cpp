@@ -8,6 +8,7 @@
 
 #include "benchmark/harness/network_cut.h"
 #include "benchmark/results/load_counters.h"
+#include "benchmark/results/minute_figures.h"
 #include "benchmark/scenarios/scenario_scripts.h"
 #include "runtime/scheduling.h"
 #include "system/address.h"
@@ -62,7 +63,6 @@ LoadSample fetch_load_sample(const ClusterConfig& config) {
                                 : sum_metric(*metrics, "cuelock_network_datagrams_received_total") +
                                       (2 * counters.sent_count);
   }
-  if (sample.sinks.empty()) throw std::runtime_error("no sink has returned its metrics");
   sample.core_times = read_core_times();
   return sample;
 }
@@ -79,13 +79,22 @@ class LoadMeasurement {
   /// Returns at the intended send time of the last submission. `inject_faults` runs meanwhile.
   void send_load(std::vector<Submission> submissions,
                  const std::function<void(TimeInterval)>& inject_faults = {}) {
+    measure_load([&] { return benchmark_.start_submissions(std::move(submissions)); },
+                 inject_faults);
+  }
+
+  /// The same for the load of `start_load`. Returns its interval.
+  TimeInterval measure_load(const std::function<TimeInterval()>& start_load,
+                            const std::function<void(TimeInterval)>& inject_faults = {}) {
     start_ = fetch_load_sample(benchmark_.get_config());
-    const auto interval = benchmark_.start_submissions(std::move(submissions));
+    if (start_.sinks.empty()) throw std::runtime_error("no sink has returned its metrics");
+    const auto interval = start_load();
     load_duration_ = interval.end - interval.start;
     // A status has tens of packets, which would delay the sink's other traffic.
     benchmark_.get_progress().postpone_status(interval.end);
     if (inject_faults) inject_faults(interval);
     benchmark_.get_cluster().sleep_until(interval.end);
+    return interval;
   }
 
   BenchmarkResult finish_show() {
@@ -351,22 +360,33 @@ BenchmarkResult run_network_loss(Benchmark& benchmark) {
 
 BenchmarkResult run_tour(Benchmark& benchmark) {
   const auto& options = benchmark.get_options();
-  auto submissions = plan_show_traffic(benchmark, options.get_duration(), kBurstInterval);
   std::unordered_set<std::string> array_ids;
-  for (const auto& submission : submissions) {
-    if (submission.cues.size() == 1) continue;
-    for (const auto& cue : submission.cues) array_ids.insert(cue.request_id);
-  }
+  const auto plan_part = [&](Duration duration) {
+    auto submissions = plan_show_traffic(benchmark, duration, kBurstInterval);
+    for (const auto& submission : submissions) {
+      if (submission.cues.size() == 1) continue;
+      for (const auto& cue : submission.cues) array_ids.insert(cue.request_id);
+    }
+    return submissions;
+  };
   benchmark.reconnect_consoles_redundantly(kTourConnectionsPerConsole * options.console_count);
-  auto result = measure_load(benchmark, std::move(submissions));
+  LoadMeasurement measurement(benchmark);
+  const auto interval = measurement.measure_load(
+      [&] { return benchmark.run_load(options.get_duration(), plan_part); });
+  auto result = measurement.finish_show();
   for (const bool is_array : {false, true}) {
-    const auto cues = benchmark.compute_statistics([&](const ClientAttempt& attempt) {
-      return array_ids.contains(attempt.request.request_id) == is_array;
-    });
+    const auto cues = compute_cue_statistics(benchmark.list_cues([&](const std::string& id) {
+      return array_ids.contains(id) == is_array;
+    }),
+                                             benchmark.get_ticks(), benchmark.get_rig());
     result.add_figures({make_decimal_figure(is_array ? "array_on_time_pct" : "single_on_time_pct",
                                             cues.get_on_time_percent(), 2)});
   }
   for (const auto& line : benchmark.list_defects()) benchmark.get_progress().print_text(line);
+  if (options.get_duration() <= 1min) return result;
+  for (const auto& figures : list_minute_figures(benchmark.list_cues(), benchmark.get_ticks(),
+                                                 interval, benchmark.get_rig()))
+    benchmark.get_progress().print_text(format_figures(figures).substr(1));
   return result;
 }
 

@@ -1,12 +1,16 @@
 #include "verify/recording/evidence_files.h"
 
+#include <fcntl.h>
+
 #include <boost/json/serialize.hpp>
+#include <fstream>
 
 #include "api/http_api.h"
 #include "api/json_reader.h"
 #include "api/reply_json.h"
 #include "api/request_json.h"
 #include "system/files.h"
+#include "system/system_call.h"
 
 namespace cuelock {
 namespace {
@@ -34,19 +38,17 @@ Result<> decode_line(std::string_view line, const LineDecoder& decode) {
 /// Passes the first line to `decode_header` and the others to `decode_entry`. Skips blank lines.
 Result<> read_json_lines(const std::filesystem::path& path, const LineDecoder& decode_header,
                          const LineDecoder& decode_entry) {
-  const auto bytes = read_file(path);
-  if (!bytes) return tl::unexpected(bytes.error());
+  std::ifstream input(path);
   bool has_header = false;
-  std::string_view rest = *bytes;
-  for (std::size_t line_number = 1; !rest.empty(); ++line_number) {
-    const auto line = rest.substr(0, rest.find('\n'));
-    rest.remove_prefix(std::min(line.size() + 1, rest.size()));
+  std::string line;
+  for (std::size_t line_number = 1; std::getline(input, line); ++line_number) {
     if (line.find_first_not_of(" \t\r") == std::string_view::npos) continue;
     if (const auto result = decode_line(line, has_header ? decode_entry : decode_header); !result) {
       return make_error("{}:{}: {}", path.string(), line_number, result.error().message);
     }
     has_header = true;
   }
+  if (!input.eof()) return make_error("cannot read {}: {}", path.string(), describe_errno());
   if (!has_header) return make_error("{} is empty; it must start with a header", path.string());
   return {};
 }
@@ -165,11 +167,18 @@ Result<ClientHistory> read_history_file(const std::filesystem::path& path, const
 
 void write_history_file(const std::filesystem::path& path, const ClientHistory& history,
                         const Rig& rig) {
-  std::string text = format_line(
-      {{"format", kHistoryFormat}, {"version", kFormatVersion}, {"complete", history.complete}});
+  write_file(path, format_line({{"format", kHistoryFormat},
+                                {"version", kFormatVersion},
+                                {"complete", history.complete}}));
+  append_history_file(path, history, rig);
+}
+
+void append_history_file(const std::filesystem::path& path, const ClientHistory& history,
+                         const Rig& rig) {
+  std::string text;
   for (const CutOff& cut_off : history.cut_offs) text += format_line(encode_cut_off(cut_off, rig));
   for (const auto& attempt : history.attempts) text += format_line(encode_attempt(attempt, rig));
-  write_file(path, text);
+  write_at(open_file(path, O_WRONLY), std::filesystem::file_size(path), text);
 }
 
 Result<std::vector<TimeInterval>> read_stalls_file(const std::filesystem::path& path) {

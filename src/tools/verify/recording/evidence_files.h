@@ -22,6 +22,9 @@ inline constexpr std::string_view kStallsFileName = "stalls.jsonl";
 /// Throws std::system_error.
 void write_history_file(const std::filesystem::path& path, const ClientHistory& history,
                         const Rig& rig);
+/// Adds to the result of `write_history_file`, whose `complete` stays. Throws std::system_error.
+void append_history_file(const std::filesystem::path& path, const ClientHistory& history,
+                         const Rig& rig);
 
 [[nodiscard]] Result<std::vector<TimeInterval>> read_stalls_file(const std::filesystem::path& path);
 /// Throws std::system_error.
