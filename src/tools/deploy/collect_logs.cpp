@@ -29,6 +29,18 @@ ClusterConfig make_archive_config(const ClusterConfig& config, const fs::path& d
   return archive;
 }
 
+/// Repeats an interrupted transfer once. A failure leaves no `data_directory`.
+Result<std::uint64_t> collect_node_logs(const ClusterConfig& config, NodeId node,
+                                        const fs::path& data_directory,
+                                        std::optional<ShowFrame> first_tick) {
+  const auto client = MaintenanceClient::create_for_node(config, node);
+  auto byte_count = client.collect_logs(data_directory, first_tick);
+  if (!byte_count && fs::remove_all(data_directory) > 0)
+    byte_count = client.collect_logs(data_directory, first_tick);
+  if (!byte_count) fs::remove_all(data_directory);
+  return byte_count;
+}
+
 /// The host table names only the current host, so it asks every host that may have been an earlier
 /// one.
 void collect_former_hosts(const ClusterConfig& config, NodeId sink, const fs::path& directory,
@@ -89,27 +101,25 @@ Result<std::vector<CollectedNode>> collect_logs(const ClusterConfig& config,
     ClusterConfig archive = make_archive_config(config, directory);
     for (const NodeId sink : config.rig.list_sinks()) {
       const auto status = ClusterClient(config).fetch_status(sink);
-      if (!status || !status->presenting || !status->show_frame) continue;
+      if (!status || !status->show_frame || !(status->presenting || status->is_presenting(sink)))
+        continue;
       collection.start_frame = status->show_frame;
       break;
     }
     write_collection_file(directory, collection);
-    std::vector<std::size_t> failure_counts(config.rig.get_pair_count());
     // Sinks come first: whatever they have released by then is on a majority of the later copies.
     auto nodes = config.rig.list_sinks();
     std::ranges::copy(config.rig.list_nodes(Role::kVoter), std::back_inserter(nodes));
     for (const NodeId node : nodes) {
       const auto data_directory = directory / archive.get_node(node).data_directory;
-      const auto byte_count =
-          MaintenanceClient::create_for_node(config, node).collect_logs(data_directory, first_tick);
-      if (!byte_count && config.rig.is_sink(node)) {
-        const auto pair = config.rig.get_pair(node);
-        if (++failure_counts[pair] == config.rig.list_pair_sinks(pair).size())
-          return tl::unexpected(byte_count.error());
-      }
-      if (!byte_count) fs::remove_all(data_directory);
+      const auto byte_count = collect_node_logs(config, node, data_directory, first_tick);
+      if (!byte_count && config.rig.is_sink(node) && !config.rig.has_sink_pairs())
+        return tl::unexpected(byte_count.error());
       collected.push_back({config.get_node(node).name, byte_count});
     }
+    if (std::ranges::none_of(collected,
+                             [](const auto& node) { return node.byte_count.has_value(); }))
+      return tl::unexpected(collected.front().byte_count.error());
     for (const NodeId sink : config.rig.list_sinks()) {
       const fs::path& data_directory = archive.get_node(sink).data_directory;
       // A former host has only ticks before those that the current one omitted.

@@ -81,6 +81,8 @@ struct VerifierInput {
   bool is_live_copy = false;
   /// The bytes of one media frame, until the next call. Only a clip with a region needs them.
   std::function<std::string_view(MediaPosition)> read_media_frame;
+  /// The copy lacks the files of every sink of these, so nothing is known about their pictures.
+  SurfaceSet unrecorded_surfaces;
 };
 
 }  // namespace cuelock

@@ -139,6 +139,12 @@ std::set<LogIndex> report_missed_cues(const VerifierInput& evidence,
     }
     missing.surfaces = (missing.surfaces & affected) - service.find_out_of_service(frame);
     if (missing.surfaces.empty()) continue;
+    const SurfaceSet recorded = missing.surfaces - evidence.unrecorded_surfaces;
+    if (recorded.empty()) {
+      missing.cause = MissCause::kNotRecorded;
+    } else if (missing.cause < MissCause::kSinkRestarted) {
+      missing.surfaces = recorded;
+    }
 
     const bool is_known = missing.cause < MissCause::kSinkRestarted;
     MissedCueList& list = is_known ? misses.missed : misses.unverified;
@@ -146,7 +152,7 @@ std::set<LogIndex> report_missed_cues(const VerifierInput& evidence,
     if (execution->logged->acknowledged) ++list.acknowledged_count;
     if (++counts_by_cause[missing.cause] <= kMaxListedCuesPerCause)
       list.cues.push_back(make_missed_cue(*execution, missing));
-    if (is_known && frame == execution->logged->stamped.assigned_frame)
+    if ((is_known || recorded.empty()) && frame == execution->logged->stamped.assigned_frame)
       missed_entries.insert(execution->logged->position.index);
   }
   return missed_entries;

@@ -1,5 +1,7 @@
 #include "verify/checks/pair_checker.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "verify/checks/stall_index.h"
@@ -12,8 +14,12 @@ constexpr Duration kMaxStartSkew = 1s;
 
 }  // namespace
 
-PairChecker::PairChecker(const Rig& rig, VerificationReport& report)
-    : rig_(rig), report_(report), non_redundant_counts_(rig.get_pair_count()) {
+PairChecker::PairChecker(const Rig& rig, const SurfaceSet& unrecorded_surfaces,
+                         VerificationReport& report)
+    : rig_(rig),
+      unrecorded_surfaces_(unrecorded_surfaces),
+      report_(report),
+      non_redundant_counts_(rig.get_pair_count()) {
   for (const NodeId sink : rig.list_sinks()) {
     SinkState& state = sinks_.emplace_back();
     for (const SurfaceId surface : rig.get_pair_surfaces(rig.get_pair(sink)).to_vector())
@@ -71,7 +77,9 @@ void PairChecker::check_output(const SinkTick& output, const DisplayedTick& disp
 }
 
 bool PairChecker::can_stall_explain_blanks(const DisplayedTick& displayed) const {
-  std::vector<bool> is_explained(rig_.get_pair_count());
+  std::vector<bool> is_explained;
+  for (std::size_t pair = 0; pair < rig_.get_pair_count(); ++pair)
+    is_explained.push_back(is_unrecorded(pair));
   for (const SinkTick& output : displayed.outputs) {
     // The partner's stall can cause doubt, but not lateness or a missing record.
     const bool was_stalled = sinks_[rig_.get_sink_index(output.sink)].last_late_tick >=
@@ -93,6 +101,7 @@ void PairChecker::count_redundancy(const DisplayedTick& displayed) {
       ++report_.pairs[pair].backup_tick_count;
   }
   for (std::size_t pair = 0; pair < current_counts.size(); ++pair) {
+    if (is_unrecorded(pair)) continue;
     PairFigures& figures = report_.pairs[pair];
     auto& interval_count = non_redundant_counts_[pair];
     interval_count = current_counts[pair] == 2 ? 0 : interval_count + 1;
@@ -113,7 +122,28 @@ void PairChecker::finish_recording(const LogInterpreter& interpreter) {
     }
   }
   report_exclusions(interpreter);
-  for (const NodeId sink : rig_.list_sinks()) report_missing_frame_logs(sink);
+  for (const NodeId sink : rig_.list_sinks()) {
+    if (!is_unrecorded(rig_.get_pair(sink))) report_missing_frame_logs(sink);
+  }
+  for (std::size_t pair = rig_.get_pair_count(); pair-- > 0;) {
+    if (is_unrecorded(pair)) report_unrecorded_pair(pair);
+  }
+}
+
+bool PairChecker::is_unrecorded(std::size_t pair) const {
+  return !(rig_.get_pair_surfaces(pair) & unrecorded_surfaces_).empty();
+}
+
+void PairChecker::report_unrecorded_pair(std::size_t pair) {
+  std::vector<std::string_view> names;
+  rig_.get_pair_surfaces(pair).visit_members(
+      [&](SurfaceId surface) { names.push_back(rig_.surfaces[surface.value].name); });
+  const auto figures = report_.pairs.begin() + static_cast<std::ptrdiff_t>(pair);
+  report_.warnings.push_back(
+      fmt::format("the copy has no logs of {} and {}, so these surfaces are not checked: {}",
+                  figures->main_name, figures->backup_name, fmt::join(names, ", ")));
+  report_.incomplete = report_.lacks_ticks = true;
+  report_.pairs.erase(figures);
 }
 
 /// A sink that was excluded before its first recorded tick has presented ticks that are missing.

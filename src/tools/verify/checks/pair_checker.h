@@ -12,7 +12,7 @@ namespace cuelock::verify {
 class PairChecker {
  public:
   /// The arguments must outlive the checker.
-  PairChecker(const Rig& rig, VerificationReport& report);
+  PairChecker(const Rig& rig, const SurfaceSet& unrecorded_surfaces, VerificationReport& report);
 
   void check_outputs(const DisplayedTick& displayed, const ExpectedFrame& expected, bool stalled);
   /// Whether a stall of both sinks or of the players can explain every blank of `displayed`, which
@@ -35,9 +35,13 @@ class PairChecker {
                     const ExpectedFrame& expected, bool stalled);
   void count_redundancy(const DisplayedTick& displayed);
   void report_exclusions(const LogInterpreter& interpreter);
+  [[nodiscard]] bool is_unrecorded(std::size_t pair) const;
+  /// Removes its element of `report_.pairs`.
+  void report_unrecorded_pair(std::size_t pair);
   void report_missing_frame_logs(NodeId sink);
 
   const Rig& rig_;
+  const SurfaceSet unrecorded_surfaces_;
   VerificationReport& report_;
   /// By sink index. The surface checkers refer to its elements.
   std::deque<SinkState> sinks_;

@@ -25,7 +25,8 @@ TickChecker::TickChecker(const VerifierInput& evidence, LogInterpreter& interpre
         evidence.rig, surface, report,
         evidence.rig.has_sink_pairs() ? SurfaceView::kDisplay : SurfaceView::kSink);
   }
-  if (evidence.rig.has_sink_pairs()) pairs_.emplace(evidence.rig, report);
+  if (evidence.rig.has_sink_pairs())
+    pairs_.emplace(evidence.rig, evidence.unrecorded_surfaces, report);
 }
 
 void TickChecker::begin_sink_run() {
@@ -55,7 +56,7 @@ void TickChecker::check_tick(const ClosedTick& tick, std::int64_t dropped_count,
   track_rig_restart(tick);
   TickDefects defects;
   check_order(tick, dropped_count, defects);
-  const SurfaceSet absent = absences_.advance_to(tick.tick);
+  const SurfaceSet absent = absences_.advance_to(tick.tick) | evidence_.unrecorded_surfaces;
   for (SurfaceId id; id.value < surfaces_.size(); ++id)
     surfaces_[id.value].set_absent(absent.contains(id));
   const SurfaceSet presented = check_surfaces(tick, stalled, defects);
@@ -147,10 +148,11 @@ void TickChecker::finish_recording(LogIndex release_index) {
   interpreter_.apply_unreleased_entries();
   blackouts_.finish_recording();
   if (pairs_) pairs_->finish_recording(interpreter_);
-  absences_.get_waiting_surfaces().visit_members([&](SurfaceId surface) {
-    report_.warnings.push_back(evidence_.rig.surfaces[surface.value].name +
-                               " was not presented after `rig apply` admitted it");
-  });
+  (absences_.get_waiting_surfaces() - evidence_.unrecorded_surfaces)
+      .visit_members([&](SurfaceId surface) {
+        report_.warnings.push_back(evidence_.rig.surfaces[surface.value].name +
+                                   " was not presented after `rig apply` admitted it");
+      });
   const SurfaceSet dark_surfaces = finish_surfaces();
   report_.ticks.defects = all_defects_.get_counts(dark_surfaces);
   report_.ticks.defects_outside_stalls = defects_outside_stalls_.get_counts(dark_surfaces);

@@ -85,6 +85,17 @@ bool has_rotated_frame_logs(const ClusterConfig& config, NodeId sink) {
   return read_last_rotated_part(directories.front()).has_value();
 }
 
+SurfaceSet find_unrecorded_surfaces(const ClusterConfig& config) {
+  if (config.profile != DirectoryProfile::kArchive) return {};
+  SurfaceSet surfaces = config.rig.get_all_surfaces();
+  for (const NodeId sink : config.rig.list_sinks()) {
+    const auto& directory = config.get_node(sink).data_directory;
+    if (exists(directory / kLogDirectoryName) || exists(directory / kFramesDirectoryName))
+      surfaces = surfaces - config.rig.get_pair_surfaces(config.rig.get_pair(sink));
+  }
+  return surfaces;
+}
+
 Result<> require_frame_logs(const ClusterConfig& config) {
   if (!list_all_frame_logs(config).empty()) return {};
   return make_error(

@@ -27,6 +27,8 @@ struct TickRange {
 [[nodiscard]] std::vector<std::filesystem::path> list_all_frame_logs(const ClusterConfig& config);
 /// Whether rotation has removed the oldest frame logs of `sink`.
 [[nodiscard]] bool has_rotated_frame_logs(const ClusterConfig& config, NodeId sink);
+/// The surfaces of the pairs from which `collect` got no file.
+[[nodiscard]] SurfaceSet find_unrecorded_surfaces(const ClusterConfig& config);
 /// Fails in a directory that has no frame log, such as the operator's.
 [[nodiscard]] Result<> require_frame_logs(const ClusterConfig& config);
 

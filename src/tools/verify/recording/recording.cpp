@@ -23,6 +23,7 @@ Result<VerifierInput> read_evidence(const ClusterConfig& config, const VerifyOpt
   if (!logs) return tl::unexpected(logs.error());
   VerifierInput evidence{config.rig, std::move(*logs)};
   evidence.is_live_copy = config.profile == DirectoryProfile::kArchive;
+  evidence.unrecorded_surfaces = find_unrecorded_surfaces(config);
   evidence.frame_logs_rotated = std::ranges::any_of(
       config.rig.list_sinks(), [&](NodeId sink) { return has_rotated_frame_logs(config, sink); });
 
