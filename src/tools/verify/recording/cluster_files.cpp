@@ -22,6 +22,21 @@ Result<StoredLog> read_node_log(const NodeConfig& node, DamageList& damage) {
   return stored;
 }
 
+/// `log` with the buffers of `reference` for equal payloads. Otherwise each of the many copies of a
+/// long log would take its full size in memory.
+Log share_payloads(const Log& log, const Log& reference) {
+  Log shared(log.get_base());
+  for (LogIndex index = log.get_base().index + 1; index <= log.get_last_index(); ++index) {
+    LogEntry entry = log.get_entry(index);
+    if (index > reference.get_base().index && index <= reference.get_last_index()) {
+      if (auto payload = reference.get_entry(index).payload; payload == entry.payload)
+        entry.payload = std::move(payload);
+    }
+    shared.append_entry(std::move(entry));
+  }
+  return shared;
+}
+
 /// The logs of a running cluster are copied one after another, the sink's first. A later copy may
 /// thus have entries that the earlier ones lack only because they did not exist yet.
 void truncate_to_common_time(ClusterLogs& logs) {
@@ -65,6 +80,7 @@ Result<ClusterLogs> read_cluster_logs(const ClusterConfig& config, DamageList& d
     auto stored = read_node_log(node, damage);
     if (!stored) return tl::unexpected(stored.error());
     std::ranges::copy(stored->clock_bounds, std::back_inserter(logs.clock_bounds));
+    if (!logs.voters.empty()) stored->log = share_payloads(stored->log, logs.voters.back());
     (node.role == Role::kSink ? logs.sinks : logs.voters).push_back(std::move(stored->log));
   }
   if (config.profile == DirectoryProfile::kArchive) truncate_to_common_time(logs);
