@@ -24,6 +24,7 @@ from harness.waiting import wait_until
 EMPTY_PICTURE_HASH = "2d06800538d394c2"
 SHORT_LOAD = ["single_cue", "--bursts", 20]
 LONG_LOAD = ["stream", "--rate", 100, "--duration", 600]
+WARM_UP_CUE_COUNT = 30
 SINK_CLOCK_OFFSET_S = 3_600_000
 
 
@@ -66,6 +67,21 @@ def test_repeated_runs_leave_the_rig_as_it_was(cluster, tmp_path):
     assert Path(cluster.nodes["voter-0"]["marker_path"]).exists()
     prefixes = {cue["request_id"].rpartition("cue-")[0] for cue in cluster.finish_show()}
     assert len(prefixes - {""}) == 2
+
+
+def test_load_in_several_parts_counts_and_records_every_cue(cluster, tmp_path):
+    load = ["tour", "--duration", 21, "--rate", 10, "--burst-size", 4, "--consoles", 2]
+    result = run_cuelock(
+        "bench", "--cluster", cluster.directory, "--json", "--keep", tmp_path / "runs", *load
+    )
+    figures = json.loads(result.stdout)["scenarios"]["tour"]
+    assert figures["cues"] == 21 * (10 + 4)
+    assert [path.name for path in (tmp_path / "runs").iterdir()] == ["tour"]
+    lines = (tmp_path / "runs/tour/history.jsonl").read_text().splitlines()[1:]
+    times = {row["request"]["request_id"]: row["intended_at_ns"] for row in map(json.loads, lines)}
+    assert len(times) == figures["cues"] + WARM_UP_CUE_COUNT
+    measured_times = sorted(times.values())[WARM_UP_CUE_COUNT:]
+    assert 20e9 < measured_times[-1] - measured_times[0] < 21.1e9
 
 
 def test_figures_omit_earlier_defects(cluster, tmp_path):
@@ -173,7 +189,11 @@ def test_trial_rig_is_measured_from_a_machine_with_another_clock(cluster_directo
         output = operator.run_script(bench_block.rstrip() + options)
         steal_path = machines[sink_address].home_directory / f"trial/{sink_address}/logs/steal.csv"
         steal_rows = list(csv.DictReader(steal_path.read_text().splitlines()))
+        memory_path = steal_path.with_name("memory.csv")
+        wait_until(lambda: ",sink," in memory_path.read_text(), "a sample of the memory")
+        memory_row = next(csv.DictReader(memory_path.read_text().splitlines()))
 
+    assert 0 < int(memory_row["anonymous_kb"]) < int(memory_row["resident_kb"])
     assert steal_rows and all(int(row["steal_ms"]) >= 0 for row in steal_rows)
     scenarios = json.loads((operator.home_directory / "figures.json").read_text())["scenarios"]
     figures = scenarios["single_cue"]

@@ -102,6 +102,33 @@ def test_cues_resume_once_the_surfaces_of_a_lost_pair_are_disabled(cluster_direc
         assert reply["skipped_surfaces"] == ["surface-2", "surface-3"]
 
 
+def test_copy_without_a_pair_names_the_unchecked_surfaces(cluster_directory, tmp_path):
+    with closing(Cluster(cluster_directory, 4, voter_count=3, sink_count=4)) as cluster:
+        cluster.start_nodes(cluster.nodes)
+        cluster.wait_for_redundancy()
+        reply = run_request(cluster, "cue", "play", "asset-0", "--surfaces", "surface-2")
+        cluster.wait_for_frame(reply["assigned_frame"] + 1)
+        cluster.end_nodes(["sink-2", "sink-3"], signal.SIGKILL)
+        for sink in ("sink-2", "sink-3"):
+            wait_for_sink_down(cluster, sink)
+        for command in (["collect"], ["backup", "create"]):
+            result = cluster.run_command(*command, tmp_path / command[0], expected_status=1)
+            assert "lacks sink-2" in result.stderr and "lacks sink-3" in result.stderr
+        cluster.run_command("surface", "disable", "sink-2")
+        cluster.run_command("backup", "restore", "--force", tmp_path / "backup")
+    for directory in (tmp_path / "collect", tmp_path / "backup"):
+        report = json.loads(run_cuelock("verify", directory, "--json").stdout)
+        assert report["incomplete"] and report["ticks"]["presented_count"] > 0
+        assert report["missed_count"] == report["cues"]["observed_count"] == 0
+        assert [cue["surfaces"] for cue in report["unverified_cues"]] == [["surface-2"]]
+        assert [text for text in report["warnings"] if "surface-3" in text] == [
+            "the copy has no logs of sink-2 and sink-3, so these surfaces are not checked: "
+            "surface-2, surface-3"
+        ]
+        run_cuelock("verify", directory, "--strict", expected_status=1)
+        run_cuelock("report", directory)
+
+
 @pytest.mark.parametrize("has_markers", [False, True], ids=["rebooted", "restarted"])
 @pytest.mark.parametrize("archive_path", ARCHIVES, ids=lambda path: path.name)
 def test_earlier_cluster_gains_a_second_sink(

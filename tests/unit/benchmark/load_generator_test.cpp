@@ -24,9 +24,19 @@ struct LoadGeneratorTest : testing::Test {
 
   /// A voter answers with its element of `replies` once it has `batch_size` unanswered cues.
   std::vector<ClientAttempt> run_load(const LoadPattern& pattern, std::size_t batch_size = 1) {
-    Workload workload(config.rig, 1);
     LoadGenerator generator(config, 1);
-    generator.start_load(plan_load(pattern, 20ms, workload));
+    return run_load(generator, pattern, batch_size);
+  }
+
+  std::vector<ClientAttempt> run_load(LoadGenerator& generator, const LoadPattern& pattern = {},
+                                      std::size_t batch_size = 1) {
+    Workload workload(config.rig, 1);
+    auto submissions = plan_load(pattern, 20ms, workload);
+    for (auto& submission : submissions) {
+      submission.max_retry_count = max_retry_count;
+      submission.max_unanswered_count = max_unanswered_count;
+    }
+    generator.start_load(std::move(submissions));
     std::vector<std::vector<AttemptReply>> batches(servers.size());
     while (!generator.is_idle()) {
       for (std::size_t voter = 0; voter < servers.size(); ++voter) {
@@ -42,6 +52,8 @@ struct LoadGeneratorTest : testing::Test {
     return generator.take_attempts();
   }
 
+  std::size_t max_retry_count = SIZE_MAX;
+  std::size_t max_unanswered_count = SIZE_MAX;
   ClusterConfig config{.rig = make_test_rig(2), .operator_token = "operator"};
   std::vector<std::unique_ptr<TestServer>> servers;
   std::vector<Reply> replies{kMaxVoterCount, Reply{.status = ReplyStatus::kAcknowledged}};
@@ -70,6 +82,28 @@ TEST_F(LoadGeneratorTest, RetriesTheSameRequestOnTheNextVoterUntilItIsDecided) {
     EXPECT_EQ(attempts[index].request, attempts[0].request);
     EXPECT_EQ(attempts[index].intended_at, attempts[0].intended_at);
   }
+}
+
+TEST_F(LoadGeneratorTest, StaysOnTheNextVoterUntilItReturnsToTheAssignedOne) {
+  LoadGenerator generator(config, 1);
+  replies[0] = {.status = ReplyStatus::kUnconfirmed};
+  EXPECT_EQ(run_load(generator).back().voter, NodeId(1));
+  EXPECT_EQ(run_load(generator).front().voter, NodeId(1));
+  generator.return_to_assigned_voters();
+  EXPECT_EQ(run_load(generator).front().voter, NodeId(0));
+}
+
+TEST_F(LoadGeneratorTest, StopsAfterMaxRetryCount) {
+  std::ranges::fill(replies, Reply{.status = ReplyStatus::kUnconfirmed});
+  max_retry_count = 2;
+  EXPECT_EQ(run_load({}).size(), 3);
+}
+
+TEST_F(LoadGeneratorTest, RecordsTheCuesBeyondMaxUnansweredCountWithoutAReply) {
+  max_unanswered_count = 3;
+  const auto attempts = run_load({.burst_size = 5}, 3);
+  EXPECT_EQ(attempts.size(), 5);
+  EXPECT_EQ(std::ranges::count(attempts, replies[0], &ClientAttempt::reply), 3);
 }
 
 TEST_F(LoadGeneratorTest, DoesNotRetryFinalRefusalsOfAnArray) {

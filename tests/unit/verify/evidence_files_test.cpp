@@ -34,6 +34,16 @@ TEST_F(EvidenceFiles, RoundTripsAHistory) {
   EXPECT_TRUE(read_history_file(path, NameIndex(rig)).value() == history);
 }
 
+TEST_F(EvidenceFiles, AppendsToAHistory) {
+  append_released_cue("first", 200, 138);
+  write_history_file(path, {.complete = history.complete}, rig);
+  append_history_file(path, history, rig);
+  append_history_file(path, history, rig);
+  const auto attempts = read_history_file(path, NameIndex(rig)).value().attempts;
+  ASSERT_EQ(attempts.size(), 2 * history.attempts.size());
+  EXPECT_TRUE(attempts.back() == history.attempts.back());
+}
+
 TEST_F(EvidenceFiles, RoundTripsStalls) {
   stalls = {{LocalTime(1ns), LocalTime(2ns)}, {LocalTime(9000h + 1ns), LocalTime(9000h + 3ns)}};
   write_stalls_file(path, stalls);

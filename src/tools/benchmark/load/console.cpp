@@ -101,10 +101,7 @@ void Console::open_connections(std::size_t connection_count, NodeId voter) {
 }
 
 void Console::return_to_assigned_voter() {
-  asio::post(context_, [this] {
-    if (std::exchange(current_voter_, assigned_voter_) != assigned_voter_)
-      idle_connections_.clear();
-  });
+  asio::post(context_, [this] { current_voter_ = assigned_voter_; });
 }
 
 Console::ExchangePointer Console::prepare_exchange(Submission submission) {
@@ -160,14 +157,20 @@ void Console::schedule_attempt(const ExchangePointer& exchange, LocalTime send_a
 
 void Console::begin_attempt(const ExchangePointer& exchange) {
   exchange->voter = std::exchange(exchange->submission.first_voter, {}).value_or(current_voter_);
+  if (unanswered_count_ >= exchange->submission.max_unanswered_count) {
+    exchange->sent_at = exchange->replied_at = read_slewed_clock();
+    std::ignore = record_attempts(*exchange, false);
+    --pending_count_;
+    return;
+  }
   ++unanswered_count_;
   exchange->timer.expires_after(kAttemptTimeout);
   exchange->timer.async_wait([exchange](error_code error) {
     if (!error && exchange->connection) exchange->connection->socket.close();
   });
-  if (exchange->voter == current_voter_ && !idle_connections_.empty()) {
-    exchange->connection = std::move(idle_connections_.back());
-    idle_connections_.pop_back();
+  if (auto& connections = idle_connections_[exchange->voter]; !connections.empty()) {
+    exchange->connection = std::move(connections.back());
+    connections.pop_back();
     send_request(exchange);
     return;
   }
@@ -222,15 +225,15 @@ void Console::finish_attempt(const ExchangePointer& exchange, bool answered) {
   } else {
     cues = record_attempts(*exchange, answered);
   }
-  const bool needs_retry = !deferred && !cues.empty() && exchange->submission.allows_retry;
+  const bool needs_retry = !deferred && !cues.empty() && exchange->submission.max_retry_count > 0;
+  if (needs_retry && exchange->voter == current_voter_)
+    current_voter_ = NodeId((current_voter_.value + 1) % endpoints_.size());
+  // A new connection for each refusal would multiply the load on an overloaded voter.
   auto connection = std::move(exchange->connection);
-  if (exchange->voter == current_voter_) {
-    if (needs_retry) {
-      current_voter_ = NodeId((current_voter_.value + 1) % endpoints_.size());
-      idle_connections_.clear();
-    } else if (answered && exchange->response.keep_alive() && connection->socket.is_open()) {
-      idle_connections_.push_back(std::move(connection));
-    }
+  if (!answered) {
+    idle_connections_.erase(exchange->voter);
+  } else if (exchange->response.keep_alive() && connection->socket.is_open()) {
+    idle_connections_[exchange->voter].push_back(std::move(connection));
   }
   if (--unanswered_count_ == 0 || deferred_exchanges_.size() >= kMaxDeferredReplyCount) {
     decode_deferred_replies();
@@ -242,6 +245,7 @@ void Console::finish_attempt(const ExchangePointer& exchange, bool answered) {
     --pending_count_;
     return;
   }
+  --exchange->submission.max_retry_count;
   exchange->request_bytes = serialize_request(cues);
   exchange->retry_delay = std::clamp(2 * exchange->retry_delay, kMinRetryDelay, kMaxRetryDelay);
   schedule_attempt(exchange, retry_at);

@@ -5,6 +5,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <deque>
 #include <future>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -66,7 +67,7 @@ class Console {
   // Only the console's thread uses these members while `pending_count_` is not 0.
   NodeId current_voter_;
   NodeId assigned_voter_ = current_voter_;
-  std::vector<std::unique_ptr<Connection>> idle_connections_;  ///< To `current_voter_`.
+  std::map<NodeId, std::vector<std::unique_ptr<Connection>>> idle_connections_;
   std::size_t unanswered_count_ = 0;
   /// Acknowledged exchanges whose replies are not decoded yet.
   std::vector<ExchangePointer> deferred_exchanges_;

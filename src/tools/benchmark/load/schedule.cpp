@@ -46,7 +46,7 @@ std::vector<Submission> plan_stream(std::size_t cue_count, Duration duration, Wo
 }
 
 std::vector<Submission> disable_retries(std::vector<Submission> submissions) {
-  for (auto& submission : submissions) submission.allows_retry = false;
+  for (auto& submission : submissions) submission.max_retry_count = 0;
   return submissions;
 }
 

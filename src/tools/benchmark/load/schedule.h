@@ -24,7 +24,9 @@ struct Submission {
   std::optional<NodeId> first_voter;
   /// By default the consoles take submissions in turn.
   std::optional<std::size_t> console_index;
-  bool allows_retry = true;
+  std::size_t max_retry_count = SIZE_MAX;
+  /// While its console has this many unanswered requests, it is not sent and stays unacknowledged.
+  std::size_t max_unanswered_count = SIZE_MAX;
   /// The console also sends it, with the same request ids, to its second voter.
   bool has_copy = false;
 };

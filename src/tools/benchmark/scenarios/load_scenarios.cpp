@@ -28,6 +28,10 @@ constexpr std::size_t kCutsPerBurst = 5;
 /// A console has 4 requests in flight on average. A request without a connection waits for a new
 /// one.
 constexpr std::size_t kTourConnectionsPerConsole = 14;
+/// Without these limits, the retries and connections after one overload keep the rig overloaded,
+/// and the consoles fall behind until memory runs out.
+constexpr std::size_t kTourRetryCount = 1;
+constexpr std::size_t kTourUnansweredCount = 256;
 
 struct SinkCounters {
   double received_count = 0;
@@ -363,7 +367,9 @@ BenchmarkResult run_tour(Benchmark& benchmark) {
   std::unordered_set<std::string> array_ids;
   const auto plan_part = [&](Duration duration) {
     auto submissions = plan_show_traffic(benchmark, duration, kBurstInterval);
-    for (const auto& submission : submissions) {
+    for (auto& submission : submissions) {
+      submission.max_retry_count = kTourRetryCount;
+      submission.max_unanswered_count = kTourUnansweredCount;
       if (submission.cues.size() == 1) continue;
       for (const auto& cue : submission.cues) array_ids.insert(cue.request_id);
     }

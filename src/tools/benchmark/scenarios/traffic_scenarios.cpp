@@ -57,7 +57,7 @@ Submission plan_wide_array(Benchmark& benchmark) {
   std::vector<Action> actions;
   for (const auto surface : benchmark.get_rig().get_all_surfaces().to_vector())
     actions.push_back({.type = ActionType::kFade, .surfaces = {surface}, .duration_frames = 30});
-  Submission array{.console_index = kArrayConsoleIndex, .allows_retry = false};
+  Submission array{.console_index = kArrayConsoleIndex, .max_retry_count = 0};
   while (array.cues.size() < kWideArrayCueCount)
     array.cues.emplace_back(benchmark.get_workload().make_cue(actions)).request_id += "-array";
   return array;
@@ -205,7 +205,7 @@ BenchmarkResult run_crowded_frame(Benchmark& benchmark) {
     for (std::size_t index = 0; index < kCrowdedArrayCount; ++index) {
       Submission array{.offset = static_cast<std::int64_t>(index) * kCrowdedArrayInterval,
                        .console_index = kArrayConsoleIndex,
-                       .allows_retry = false};
+                       .max_retry_count = 0};
       while (array.cues.size() < kCrowdedArrayCueCount) {
         const Action fade{.type = ActionType::kFade,
                           .surfaces = rig.get_all_surfaces(),
