@@ -114,13 +114,11 @@ def test_copy_without_a_pair_names_the_unchecked_surfaces(cluster_directory, tmp
         for command in (["collect"], ["backup", "create"]):
             result = cluster.run_command(*command, tmp_path / command[0], expected_status=1)
             assert "lacks sink-2" in result.stderr and "lacks sink-3" in result.stderr
-        cluster.run_command("surface", "disable", "sink-2")
-        cluster.run_command("backup", "restore", "--force", tmp_path / "backup")
     for directory in (tmp_path / "collect", tmp_path / "backup"):
         report = json.loads(run_cuelock("verify", directory, "--json").stdout)
         assert report["incomplete"] and report["ticks"]["presented_count"] > 0
-        assert report["missed_count"] == report["cues"]["observed_count"] == 0
-        assert [cue["surfaces"] for cue in report["unverified_cues"]] == [["surface-2"]]
+        assert report["misses"]["missed_count"] == report["cues"]["observed_count"] == 0
+        assert [cue["surfaces"] for cue in report["misses"]["unverified_cues"]] == [["surface-2"]]
         assert [text for text in report["warnings"] if "surface-3" in text] == [
             "the copy has no logs of sink-2 and sink-3, so these surfaces are not checked: "
             "surface-2, surface-3"
