@@ -1,5 +1,7 @@
 #include "benchmark/load/console.h"
 
+#include <unistd.h>
+
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
@@ -36,6 +38,9 @@ constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 64ms;
 /// Bounds the pause for decoding in a stream that always has an unanswered request.
 constexpr std::size_t kMaxDeferredReplyCount = 128;
+/// Idle connections to each voter other than the current one.
+constexpr std::size_t kMaxSpareConnectionCount = 32;
+constexpr int kReservedDescriptorCount = 128;
 /// 127.0.2.1. The nodes of a local cluster are outside 127.0.0.0/16.
 constexpr std::uint32_t kFirstLoopbackAddress = 0x7f000201;
 
@@ -174,11 +179,17 @@ void Console::begin_attempt(const ExchangePointer& exchange) {
     send_request(exchange);
     return;
   }
+  for (auto& [voter, connections] : idle_connections_) {
+    if (voter != current_voter_ && connections.size() > kMaxSpareConnectionCount)
+      connections.resize(kMaxSpareConnectionCount);
+  }
   exchange->sent_at = read_slewed_clock();
   exchange->connection = std::make_unique<Connection>(asio::ip::tcp::socket(context_));
   auto& socket = exchange->connection->socket;
-  // The unanswered requests to an overloaded rig can exhaust the descriptors.
-  if (error_code error; socket.open(asio::ip::tcp::v4(), error)) {
+  // The connections to an overloaded rig must not take the descriptors that the rest needs.
+  if (error_code error;
+      socket.open(asio::ip::tcp::v4(), error) ||
+      socket.native_handle() >= ::sysconf(_SC_OPEN_MAX) - kReservedDescriptorCount) {
     finish_attempt(exchange, false);
     return;
   }
