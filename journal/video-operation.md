@@ -38,6 +38,16 @@ A player renders and hashes only its region. Reading only that is harder: a fram
 
 A record's checksum covers the manifest's digest of its chunk, so it survives a push of other clips, and a replaced clip invalidates it.
 
+A wall of 6 × 4 surfaces played a clip of 600 frames and 2,457,600 bytes, after the page cache had been emptied. The mean of its 48 players, from `/proc/PID/io`, was equal in four runs:
+
+| Play | Bytes read per player |
+| --- | --- |
+| Before, every play | 2,463,000 |
+| The first | 2,463,600 |
+| Each later one | 113,600, of which 108,800 are pixels and the rest checksums and digests |
+
+Those runs had no defective tick. A region is always loaded by the loader thread, so a burst of canvas cues lacks the inline read; that was not measured.
+
 ## DMX
 
 DMX repeats a state; the log has events. Every voter hears the desk, and each change must be logged once.
