@@ -1,13 +1,17 @@
-"""Records a show for test_recorded_shows.py, with the program that CUELOCK_BINARY names.
+"""Records the shows of this release for test_recorded_shows.py, in fixtures/shows.
 
-Usage: python3 tests/system/record_fixture.py tests/system/fixtures/shows/NAME.tar.xz
+Usage: /usr/bin/python3 tests/system/record_fixture.py
+
+VERSION.tar.xz has one voter, one sink and stored snapshots. VERSION-pairs.tar.xz has three
+voters, two pairs of sinks and a rig change. Add a request for each stored field that is new.
 """
 
+import itertools
 import json
+import re
 import shutil
 import signal
 import socket
-import sys
 import tarfile
 import tempfile
 import time
@@ -25,6 +29,7 @@ CONTROL_TABLE = 'timecode = [{source = "main", voter = "voter-0", protocol = "ar
 SHOW_TEXT = """version = 1
 name = "Fixture"
 surface_groups = [{name = "wall", surfaces = "all"}]
+canvases = [{name = "front", surfaces = ["surface-0", "surface-1"], columns = 2}]
 console_groups = [{name = "desks", consoles = ["main", "backup"]}]
 [[lists]]
 name = "main"
@@ -38,6 +43,16 @@ actions = [{type = "play", surfaces = "wall", layer = 0, asset = "intro", loop =
 [[lists.cues]]
 number = 3
 actions = [{type = "fade", surfaces = "surface-1", layer = 0, opacity = 0.5, duration = 1}]
+[[lists]]
+name = "canvas"
+[[lists.cues]]
+number = 1
+disabled = true
+continuation = "auto-continue"
+actions = [{type = "stop", surfaces = "wall", layer = 0}]
+[[lists.cues]]
+number = 2
+actions = [{type = "play", canvas = "front", layer = 3, asset = "intro", loop = true, duration = 1}]
 [[lists]]
 name = "songs"
 timecode_source = "main"
@@ -79,16 +94,19 @@ class Recorder:
             for index in iterate_in_real_time(frame_count, 1 / 25):
                 sender.sendto(encode_artnet(HOUR_FRAMES + first_frame + index), address)
 
-    def record_cues(self, has_format_4):
+    def record_cues(self):
         self.send_request("/v1/go", console="main")
-        expectation = {"expected_cue_number": "3"} if has_format_4 else {}
-        self.send_request("/v1/go", console="main", **expectation)
+        self.send_request("/v1/go", console="main", expected_cue_number="3")
         self.send_request("/v1/go", "end_of_list", console="main")
         self.send_request("/v1/cues", **make_play())
         target = self.send_request("/v1/cues", **make_play(delay_frames=1_000_000))
         self.send_request("/v1/cancel", target_request_id=target)
-        level = json.dumps({"surfaces": "wall", "layer": 2, "level": 0.5})
-        assert self.cluster.send_http_request("voter-0", "POST", "/v1/levels", level)[0] == 202
+        for layer in (2, "master"):
+            level = json.dumps({"surfaces": "wall", "layer": layer, "level": 0.5})
+            assert self.cluster.send_http_request("voter-0", "POST", "/v1/levels", level)[0] == 202
+        self.send_request("/v1/go", list="canvas")
+        fade_out = {"type": "stop", "surfaces": "surface-0", "layer": 3, "duration_frames": 10}
+        self.send_request("/v1/cues", actions=[fade_out])
         self.send_request("/v1/pause")
         self.send_request("/v1/resume")
         self.send_request("/v1/goto", list="main", cue_number="3")
@@ -106,7 +124,7 @@ class Recorder:
         self.cluster.wait_for_timecode(state="lost")
 
     def record_sink_failure(self):
-        """The sink loses its marker, and misses a cue."""
+        """The first sink loses its marker. Without a partner, it misses a cue."""
         self.send_request("/v1/cues", **make_play(delay_frames=45))
         self.cluster.end_nodes(["sink"], signal.SIGKILL)
         self.cluster.delete_markers(["sink"])
@@ -114,25 +132,50 @@ class Recorder:
         self.cluster.start_nodes(["sink"])
         self.cluster.wait_for_redundancy()
 
+    def record_snapshots(self):
+        """Extends the log until the voter and the sink have a stored snapshot."""
+        paths = [self.cluster.get_data_directory(name) / "snapshot" for name in ("voter-0", "sink")]
+        numbers = itertools.count()
+        stop = {"type": "stop", "surfaces": "surface-0", "layer": 0}
+
+        def extend_log():
+            cues = [{"request_id": f"h{next(numbers)}", "actions": [stop]} for _ in range(500)]
+            result = self.cluster.send_http_request("voter-0", "POST", "/v1/cues", json.dumps(cues))
+            assert result[0] == 200, result
+            # Snapshots are a second apart, so a higher rate would only enlarge the archive.
+            time.sleep(0.1)
+            return all(path.exists() for path in paths)
+
+        wait_until(extend_log, "a snapshot on every disk")
+
+    def record_surface_removal(self):
+        text = self.cluster.run_command("rig", "export").stdout
+        path = self.cluster.directory.with_name("rig.toml")
+        path.write_text(re.sub(r'\[\[surfaces\]\]\nname = "surface-2"\n(\w.*\n)*', "", text))
+        self.cluster.run_command("rig", "apply", path)
+        assert len(self.cluster.get_status("voter-0")["surfaces"]) == 2
+
 
 def record_show(cluster):
     """Returns the requests with their replies."""
-    has_format_4 = not run_cuelock("--version").stdout.strip().endswith(" 0.1.0")
     initial_version = cluster.run_command("media", "list").stdout.split()[1]
-    version = stage_assets(cluster.directory, ["intro"])
     cluster.start_show(CONTROL_TABLE, "")
+    recorder = Recorder(cluster)
+    if len(cluster.sinks) == 1:
+        recorder.record_snapshots()
+    version = stage_assets(cluster.directory, ["intro"], verb="push")
     media.wait_for_staged_version(cluster, version)
     (cluster.directory / "show.toml").write_text(SHOW_TEXT)
     cluster.run_command("performance", "start", "Premiere")
-    recorder = Recorder(cluster)
     recorder.send_request("/v1/media", media_version=version)
     cluster.run_command("show", "load")
-    recorder.record_cues(has_format_4)
-    if has_format_4:
-        recorder.send_request("/v1/media", "asset_in_use", media_version=initial_version)
+    recorder.record_cues()
+    recorder.send_request("/v1/media", "asset_in_use", media_version=initial_version)
     recorder.record_chase()
     recorder.record_sink_failure()
-    recorder.send_request("/v1/panic")
+    if len(cluster.sinks) > 1:
+        recorder.record_surface_removal()
+    recorder.send_request("/v1/panic", duration_frames=10)
     recorder.send_request("/v1/cues", **make_play())
     cluster.run_command("drain", "surface-0-a")
     cluster.run_command("mute")
@@ -149,11 +192,12 @@ def write_archive(cluster, archive_path):
     (expected / "show.toml").write_text(cluster.run_command("show", "export").stdout)
     (expected / "status.json").write_text(json.dumps(cluster.get_status("voter-0"), indent=1))
     cluster.finish_show()
-    for name in ("voter-0", "sink"):
+    for name in cluster.voters + cluster.sinks:
         shutil.copyfile(cluster.nodes[name]["marker_path"], expected / f"{name}.marker")
     cues = run_cuelock("export", "cues", directory, "--transport").stdout
     (expected / "cues.jsonl").write_text(cues)
-    (expected / "frames.csv").write_text(run_cuelock("export", "frames", directory).stdout)
+    for table in ("frames", "ticks"):
+        (expected / f"{table}.csv").write_text(run_cuelock("export", table, directory).stdout)
 
     def select_member(member):
         member.uid = member.gid = 0
@@ -168,11 +212,15 @@ def write_archive(cluster, archive_path):
 
 
 def main():
-    (archive_path,) = sys.argv[1:]
+    version = run_cuelock("--version").stdout.split()[-1]
     namespace.enter_session_namespaces()
-    with tempfile.TemporaryDirectory() as directory:
-        with closing(ControlledCluster(Path(directory) / "rig", 2, voter_count=1)) as cluster:
-            write_archive(cluster, archive_path)
+    for name, options in {
+        version: {"surface_count": 2, "voter_count": 1},
+        f"{version}-pairs": {"surface_count": 3, "voter_count": 3, "sink_count": 4},
+    }.items():
+        with tempfile.TemporaryDirectory() as directory:
+            with closing(ControlledCluster(Path(directory) / "rig", **options)) as cluster:
+                write_archive(cluster, Path(__file__).parent / f"fixtures/shows/{name}.tar.xz")
 
 
 if __name__ == "__main__":

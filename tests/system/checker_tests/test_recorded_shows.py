@@ -12,7 +12,11 @@ from harness.cluster import run_cuelock
 from harness.protocols import ControlledCluster, remove_base_revision
 from harness.recording import add_sink_column
 
-ARCHIVES = sorted((Path(__file__).parents[1] / "fixtures").glob("shows/*.tar.xz"))
+SHOWS_DIRECTORY = Path(__file__).parents[1] / "fixtures/shows"
+ARCHIVES = sorted(SHOWS_DIRECTORY.glob("*.tar.xz"))
+
+# The member id in the first member slot of a marker of version 3.
+MEMBER_ID_BYTES = slice(131, 139)
 
 
 def parse_lines(text):
@@ -24,9 +28,8 @@ def cluster(request, cluster_directory):
     with closing(ControlledCluster(cluster_directory, 2, voter_count=1)) as cluster:
         with tarfile.open(request.param) as archive:
             archive.extractall(cluster_directory)
-        nodes = json.loads(run_cuelock("nodes", cluster_directory, "--json").stdout)
-        cluster.nodes = {node["name"]: node for node in nodes}
-        for node in nodes:
+        cluster.read_nodes()
+        for node in cluster.nodes.values():
             if "marker_path" in node:
                 marker_path = cluster_directory / f"expected/{node['name']}.marker"
                 shutil.copyfile(marker_path, node["marker_path"])
@@ -37,6 +40,18 @@ def read_expected(cluster, name):
     return (cluster.directory / "expected" / name).read_text()
 
 
+def assert_markers_accepted(cluster):
+    for name in cluster.voters + cluster.sinks:
+        log = cluster.get_log_path(name).read_text()
+        assert "disk_rollback_detected" not in log and "stale_marker_discarded" not in log, log
+    if len(cluster.sinks) > 1:
+        for name in cluster.sinks:
+            # A sink that cannot read its marker becomes a new member.
+            marker = Path(cluster.nodes[name]["marker_path"]).read_bytes()
+            recorded_marker = (cluster.directory / f"expected/{name}.marker").read_bytes()
+            assert marker[MEMBER_ID_BYTES] == recorded_marker[MEMBER_ID_BYTES], name
+
+
 def test_recorded_show_verifies_and_continues(cluster):
     directory = cluster.directory
     expected_cues = parse_lines(read_expected(cluster, "cues.jsonl"))
@@ -44,10 +59,15 @@ def test_recorded_show_verifies_and_continues(cluster):
     assert cues == expected_cues
     expected_frames = add_sink_column(read_expected(cluster, "frames.csv"))
     assert run_cuelock("export", "frames", directory).stdout == expected_frames
+    # Versions before 0.3.0 lack this export.
+    if (directory / "expected/ticks.csv").exists():
+        ticks = run_cuelock("export", "ticks", directory).stdout
+        assert ticks == read_expected(cluster, "ticks.csv")
     run_cuelock("verify", directory)
 
     cluster.start_nodes(cluster.nodes)
     cluster.wait_for_redundancy()
+    assert_markers_accepted(cluster)
     expected_status = json.loads(read_expected(cluster, "status.json"))
     cluster.wait_for_status(
         lambda status: all(
@@ -83,7 +103,7 @@ def test_report_keeps_the_page_of_another_performance_with_that_number(tmp_path)
         run_cuelock("report", directory, "--performance", 2, "--output", output_directory)
         return {path.name: path.read_text() for path in output_directory.iterdir()}
 
-    first_page = write_report(ARCHIVES[0])["performance-2.html"]
-    assert list(write_report(ARCHIVES[0])) == ["performance-2.html"]
-    pages = write_report(ARCHIVES[1])
+    first_page = write_report(SHOWS_DIRECTORY / "1f91369.tar.xz")["performance-2.html"]
+    assert list(write_report(SHOWS_DIRECTORY / "1f91369.tar.xz")) == ["performance-2.html"]
+    pages = write_report(SHOWS_DIRECTORY / "2d9753a.tar.xz")
     assert pages.get("performance-2.earlier-1.html") == first_page != pages["performance-2.html"]

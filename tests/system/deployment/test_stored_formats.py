@@ -67,8 +67,28 @@ def test_rig_file_of_version_1_keeps_its_meaning(tmp_path):
     assert addresses["side-b"] == ("192.0.2.34", 7809)
 
 
-def test_show_file_of_version_1_is_valid(tmp_path):
+def test_rig_file_with_pairs_and_two_networks_keeps_its_meaning(tmp_path):
+    directory = tmp_path / "hosts/operator"
+    run_cuelock("rig", "generate", FIXTURES / "rig-0.3.0.toml", directory.parent)
+    nodes = json.loads(run_cuelock("nodes", directory, "--json").stdout)
+    assert {node["name"]: node["hosts"] for node in nodes if node["role"] == "sink"} == {
+        "sink": ["192.0.2.21", "198.51.100.21"],
+        "sink-1": ["192.0.2.22", "198.51.100.22"],
+        "sink-2": ["192.0.2.11", "198.51.100.11"],
+        "sink-3": ["192.0.2.12", "198.51.100.12"],
+    }
+    surfaces = tomllib.loads((directory / "cluster.toml").read_text())["surfaces"]
+    assert {surface["name"]: surface["pair"] for surface in surfaces} == {"wall": 1, "side": 0}
+
+
+@pytest.mark.parametrize("name, action_count", [("show-1.toml", 3), ("show-0.3.0.toml", 7)])
+def test_show_file_of_version_1_is_valid(tmp_path, name, action_count):
     run_cuelock("init", tmp_path, "--surfaces", 4, "--voters", 1, "--assets", 2)
-    result = run_cuelock("show", "check", FIXTURES / "show-1.toml", "--cluster", tmp_path, "--json")
-    expected = {"name": "Spring tour", "list_count": 2, "cue_count": 3, "action_count": 3}
+    result = run_cuelock("show", "check", FIXTURES / name, "--cluster", tmp_path, "--json")
+    expected = {
+        "name": "Spring tour",
+        "list_count": 2,
+        "cue_count": 3,
+        "action_count": action_count,
+    }
     assert json.loads(result.stdout) == expected

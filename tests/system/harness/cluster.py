@@ -52,21 +52,24 @@ class Cluster:
         options += self.INIT_OPTIONS
         run_cuelock("init", directory, "--assets", 4, "--spares", spare_count, *options)
         self.directory = directory
-        nodes = json.loads(run_cuelock("nodes", directory, "--json").stdout)
-        self.nodes = {node["name"]: node for node in nodes}
-        self.voters = [node["name"] for node in nodes if node["role"] == "voter"]
-        self.sinks = [node["name"] for node in nodes if node["role"] == "sink"]
         # The default source of a status.
         self.status_sink = "sink"
-        self.players = [node["name"] for node in nodes if node["role"] == "player"]
-        self.surfaces = list(dict.fromkeys(self.nodes[name]["surface"] for name in self.players))
         self.spares = [f"spare-{index}" for index in range(spare_count)]
         self.token = (directory / "operator.token").read_text().strip()
         self.processes = {}
         self._mounts = []
         self._command_prefixes = {}
-        self._node_directories = dict.fromkeys([*self.nodes, *self.spares], directory)
+        self.read_nodes()
         (directory / "logs").mkdir(exist_ok=True)
+
+    def read_nodes(self):
+        nodes = json.loads(run_cuelock("nodes", self.directory, "--json").stdout)
+        self.nodes = {node["name"]: node for node in nodes}
+        self.voters = [node["name"] for node in nodes if node["role"] == "voter"]
+        self.sinks = [node["name"] for node in nodes if node["role"] == "sink"]
+        self.players = [node["name"] for node in nodes if node["role"] == "player"]
+        self.surfaces = list(dict.fromkeys(self.nodes[name]["surface"] for name in self.players))
+        self._node_directories = dict.fromkeys([*self.nodes, *self.spares], self.directory)
 
     def close(self):
         self.end_nodes(list(self.processes), signal.SIGKILL)

@@ -7,14 +7,14 @@ from .cluster import BINARY, run_cuelock
 from .waiting import wait_until
 
 
-def stage_assets(directory, names):
+def stage_assets(directory, names, verb="stage"):
     source_directory = directory.with_name("source-" + "-".join(names))
     source_directory.mkdir()
     for name in names:
         (source_directory / f"{name}.mov").write_text(name)
     rows = "".join(f"{name}.mov,60,60\n" for name in names)
     (source_directory / "assets.csv").write_text("file,frames,fps\n" + rows)
-    result = run_cuelock("media", "stage", source_directory, "--cluster", directory, "--json")
+    result = run_cuelock("media", verb, source_directory, "--cluster", directory, "--json")
     return json.loads(result.stdout)["version"]
 
 

@@ -141,7 +141,7 @@ class ControlledCluster(Cluster):
     def finish_show(self, *export_options):
         """Stops the cluster, requires `cuelock verify` to pass and returns the exported cues."""
         self.wait_for_frame(self.get_status()["show_frame"] + 12)
-        self.end_nodes(["sink"], signal.SIGTERM)
+        self.end_nodes(self.sinks, signal.SIGTERM)
         assert set(self.end_nodes(list(self.processes), signal.SIGTERM).values()) == {0}
         run_cuelock("verify", self.directory)
         output = run_cuelock("export", "cues", self.directory, *export_options).stdout
