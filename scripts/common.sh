@@ -32,16 +32,17 @@ prepare_go() {
   export GO111MODULE=off GOPATH=/usr/share/gocode
 }
 
-# Prints JOBS if it is set, and otherwise one job per core and per 1.5 GiB of available memory.
-# CONCURRENT_STAGE_COUNT callers share that memory.
+# Prints JOBS if it is set, and otherwise one job per core and per $1 MiB of available memory,
+# by default as much as a compiler needs. CONCURRENT_STAGE_COUNT callers share that memory.
+# shellcheck disable=SC2120
 get_job_count() {
-  local memory_bytes cgroup_limit job_count
+  local job_memory_mib=${1:-1536} memory_bytes cgroup_limit job_count
   memory_bytes=$(($(awk '/^MemAvailable:/ { print $2 }' /proc/meminfo) * 1024))
   cgroup_limit=$(cat /sys/fs/cgroup/memory.max 2>/dev/null || echo max)
   if [[ $cgroup_limit != max ]] && ((cgroup_limit < memory_bytes)); then
     memory_bytes=$cgroup_limit
   fi
-  job_count=$((memory_bytes / (1536 << 20) / ${CONCURRENT_STAGE_COUNT:-1}))
+  job_count=$((memory_bytes / (job_memory_mib << 20) / ${CONCURRENT_STAGE_COUNT:-1}))
   job_count=$((job_count < $(nproc) ? job_count : $(nproc)))
   echo "${JOBS:-$((job_count > 0 ? job_count : 1))}"
 }

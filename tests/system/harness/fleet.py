@@ -1,6 +1,7 @@
 """Machines that the operator's machine reaches with SSH, and the package to install on them."""
 
 import fcntl
+import os
 import shutil
 import subprocess
 from contextlib import ExitStack, closing, contextmanager
@@ -30,8 +31,10 @@ dropbear -e -s -r /run/host.key
 """
 
 
-def build_package(output_directory):
+def provide_package(output_directory):
     """Returns a copy, because another pytest-xdist worker may build the package again."""
+    if built_path := os.environ.get("CUELOCK_PACKAGE"):
+        return shutil.copy(built_path, output_directory)
     with open(REPOSITORY / "build/package.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         output = subprocess.check_output([REPOSITORY / "scripts/package"], text=True)
