@@ -1,7 +1,7 @@
 install(TARGETS cuelock RUNTIME DESTINATION bin)
 install(PROGRAMS packaging/cuelock-trial DESTINATION bin)
 install(DIRECTORY docs/ DESTINATION share/doc/cuelock)
-install(FILES LICENSE DESTINATION share/doc/cuelock)
+install(FILES CHANGELOG.md LICENSE DESTINATION share/doc/cuelock)
 install(DIRECTORY examples DESTINATION share/doc/cuelock)
 install(FILES packaging/cuelock@.service DESTINATION lib/systemd/system)
 install(FILES packaging/sysctl.conf DESTINATION lib/sysctl.d RENAME 40-cuelock.conf)
