@@ -50,3 +50,21 @@ A floor on traffic needs a wait that reaches it.
 ## Parallel fault tests
 
 [A virtual clock](virtual-clock.md) lets every system test run in parallel, and replaced the list of parallel tests.
+
+## The concurrent stages with 680 system tests
+
+With every build up to date, a run took 757 s on 32 cores: 331 s of concurrent stages, then 426 s of system tests. The simulator's tests took
+3,550 CPU seconds under ASan, in 16 shards of 167 to 284 s, and held the lock of CTest. The unit and TSan stages waited for it and ran last, for
+47 s, on mostly idle cores. All concurrent work is an estimated 9,000 CPU seconds, so no order takes much less than 280 s.
+
+| Change | Expected gain; the whole run was not timed |
+| --- | --- |
+| The simulator's tests run outside the lock, in 64 shards. They and clang-tidy may start a job per GiB, since they peak at 0.9 and 0.6 GiB. | About 45 s |
+| The package is built once, beside the other stages. Each worker with a package test built its own, in 15 to 22 s. | About 10 s |
+
+| Rejected | Why |
+| --- | --- |
+| System tests without a cluster beside the other stages | All 164 take 6 s. |
+| `malloc_context_size=2` under ASan | 13% of that stage's CPU time, but a report would lack the stacks of the allocation. |
+| ASan at `-O1` | Not measured. The profile is led by `std::chrono` operators that `-Og` does not inline, so this is the next thing to try. A cold build would take longer. |
+| Five workers with six cores each | It would save about 80 s, but changes the conditions of every real-time test. |
