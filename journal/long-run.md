@@ -20,3 +20,10 @@ it retries once and sends nothing while 256 requests are unanswered. Such a cue 
 
 **Consoles drifted together.** A console that leaves a failed voter moves to the next, which is the one that gets its copies. After a few
 faults both copies would go to one voter. Each part of the load therefore starts on the assigned voters again.
+
+**Descriptors.** Idle connections to all five voters then exhausted the limit of 20,000, and the next write of the history aborted the run.
+The consoles now keep 32 per other voter, and leave the last 128 descriptors unused.
+
+**Measured** with 12 surfaces, 8 sinks and the tour's load for 5 minutes, four faults, 2,048 descriptors and a voter that stayed down at the end:
+574,000 cues, a peak of 2.6 GiB, 1.4 GB of files, 44 s to collect and 60 s to verify. In a separate run of 1.7 million log entries, over the last half of the log's bytes,
+a sink's anonymous memory went from 46.0 to 47.0 MB, its partner's from 46.5 to 48.5, and the voter's from 80.9 to 82.4. Players stayed below 12 MB.
