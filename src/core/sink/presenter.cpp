@@ -69,7 +69,7 @@ bool Presenter::close_due_ticks(const SurfaceSet& out_of_service) {
                                   is_presenting() ? get_dark_surfaces() : SurfaceSet());
     switcher_.discard_tick(open_tick_);
     log_.store.store_released(log_.get_complete_entries(), clock_.get_bound());
-    release_publisher_.start_tick();
+    release_publisher_.raise_tick_release(log_.store.get_release());
     ++open_tick_;
     repair_count_ = 0;
     is_repair_due_ = false;

@@ -45,9 +45,7 @@ class ReleasePublisher {
   void poll(LogPosition limit, LogPosition release, const ReleaseDecision& decision,
             const SurfaceSet& unconfirmed_surfaces);
   void set_share(const PairShare& share) { share_ = share; }
-  /// Called when the players start to render a frame.
-  void start_tick() { tick_release_ = release_; }
-  /// `release` came after `start_tick`, and changes that frame.
+  /// Called when the players start to render a frame, and for a later release that changes it.
   void raise_tick_release(LogPosition release) { tick_release_ = release; }
   /// Repeats the release to the players that are not `delivered` and may have rendered `frame`
   /// without it. With `needs_evidence`, only if their record shows that.

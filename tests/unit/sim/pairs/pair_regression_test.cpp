@@ -49,6 +49,24 @@ TEST_F(PairRegressionTest, SinkRepeatsALateReleaseToThePlayerOfItsPartner) {
   EXPECT_EQ(blank_count_, 0);
 }
 
+TEST_F(PairRegressionTest, SinkRepeatsAReleaseThatArrivesWithATick) {
+  const auto& rig = cluster_->get_rig();
+  kill_nodes({rig.get_player(kSurface0, rig.get_sink_index(get_witness()))});
+  cut_links({get_arbiter()}, list_players(kSurface0));
+  advance_time(300ms);
+  advance_to_next_tick();
+  const auto resume_time = cluster_->get_time() + rig.frame_rate.get_period() + 100us;
+  advance_time(10ms);
+  run_at_proposal([&] {
+    cut_links(voters_, list_players(kSurface0));
+    cluster_->get_host(get_witness()).pause_process(resume_time - cluster_->get_time());
+  });
+  blank_count_ = 0;
+  EXPECT_THAT(send_request(make_cue(SurfaceSet{kSurface1})), is_on_time());
+  advance_time(150ms);
+  EXPECT_EQ(blank_count_, 0);
+}
+
 TEST_F(PairRegressionTest, DelayedStatusOfAnEndedSinkIsIgnored) {
   const auto sink = get_witness();
   cluster_->get_network().add_fault(
