@@ -36,16 +36,22 @@ void ClockEstimator::add_sample(const ClockSample& sample) {
       skew_error_ = error;
     }
   }
-  if (sample.error <= get_error(sample.local_time)) reference_ = sample;
+  if (sample.error <= get_error(sample.local_time)) {
+    reference_ = sample;
+    is_reference_inherited_ = false;
+  }
   if (reference_.error < rate_anchor_.error / 2 || baseline > kMaxRateBaseline) {
     rate_anchor_ = reference_;
   }
 }
 
 void ClockEstimator::change_source(const ClockSample& sample) {
-  // The new source continues an estimate with an error like this one's.
+  // The new source continues an estimate with an error like this one's. It adds that error only
+  // once, or a few changes in a row would let a delayed sample replace the reference.
   const auto time = sample.local_time;
-  *this = ClockEstimator({time, to_show_time(time), 2 * get_error(time)});
+  *this = ClockEstimator(
+      {time, to_show_time(time), (is_reference_inherited_ ? 1 : 2) * get_error(time)});
+  is_reference_inherited_ = true;
   rate_anchor_ = sample;
 }
 

@@ -43,6 +43,8 @@ class ClockEstimator {
   static constexpr double kMaxSkew = 500e-6;
 
   ClockSample reference_;
+  /// No sample has replaced `reference_` since the last change of the source.
+  bool is_reference_inherited_ = false;
   ClockSample rate_anchor_;
   /// Show nanoseconds per local nanosecond, minus 1.
   double skew_ = 0;

@@ -38,6 +38,18 @@ RC_GTEST_PROP(ClockEstimator, ErrorBoundContainsTheTrueTime,
   }
 }
 
+TEST(ClockEstimator, DelayedSamplesOfSuccessiveSourcesDoNotMoveIt) {
+  const DriftingReference reference{0};
+  LocalTime now;
+  ClockEstimator estimator(reference.exchange_timestamps(now, 200us, 200us));
+  for (; now < LocalTime(300ms); now += 30ms) {
+    const auto sample = reference.exchange_timestamps(now, 10ms, 200us);
+    estimator.change_source(sample);
+    estimator.add_sample(sample);
+  }
+  EXPECT_LT(std::chrono::abs(estimator.to_show_time(now) - reference.to_show_time(now)), 100us);
+}
+
 TEST(ClockEstimator, HoldsItsRateForTenMinutes) {
   const DriftingReference reference{200};
   LocalTime now;
