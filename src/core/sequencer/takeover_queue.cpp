@@ -72,6 +72,8 @@ void TakeoverQueue::append_requests(Queue& queue, bool may_wait, const StampInpu
   std::ptrdiff_t passed_count = 0;
   for (; !queue.empty(); queue.pop_front(), --passed_count) {
     auto& [request, source] = queue.front();
+    // A request before the copy may have used up its match.
+    if (passed_count > 0 && !is_later_copy(queue[passed_count])) passed_count = 0;
     const auto rejection = find_console_rejection(request, source, inputs);
     bool may_take_over = false;
     if (rejection && rejection->reason == RefusalReason::kConsoleNotFollowed) {

@@ -152,6 +152,18 @@ TEST_F(ConsoleTakeoverTest, TakeoverDoesNotDeferACueFromTheEndOfThePreviousFrame
   EXPECT_THAT(*go.reply, is_acknowledged());
 }
 
+TEST_F(ConsoleTakeoverTest, GoIsNotRefusedForACopyWhoseOriginalAnEarlierRequestHasMatched) {
+  submit_verb("main", kStopCue, "1");
+  submit_verb("main", kGo, "2");
+  auto request = make_transport(kStopCue, "1", "backup");
+  std::get<TransportCommand>(request.command)
+      .operations.push_back({.verb = kStopCue, .cue_number = "5"});
+  submit_request(request);
+  const auto& go = submit_verb("backup", kGo, "3");
+  submit_verb("backup", kStopCue, "1");
+  EXPECT_THAT(wait_for_reply(go), is_acknowledged());
+}
+
 TEST_F(ConsoleTakeoverTest, FadeWaitsWithACommandThatCannotTakeOver) {
   const auto& fade = submit_fade("backup", 8);
   submit_verb("backup", kGo, "2");
