@@ -9,6 +9,8 @@ constexpr Duration kMinReportTimeout = 2ms;
 /// Applies until the first round trip of the term is measured.
 constexpr Duration kInitialReportTimeout = 5ms;
 constexpr Duration kIdleInterval = 20ms;
+/// A sink that keeps reporting needs requests too. It counts the leader as lost after 200 ms.
+constexpr Duration kMaxRequestInterval = 100ms;
 /// A result follows its request after the round trips for the holds and the confirmations.
 constexpr int kResultTimeoutFactor = 3;
 /// A shorter silence can be one long step of the sink.
@@ -30,6 +32,7 @@ void SinkLink::send_request(ReleaseRequest request, bool awaiting_report) {
   if (!unanswered_sequence_ || !retransmission_.check_due(context_, get_timeout())) return;
   ++request.sequence;
   sent_request_ = request;
+  request_time_ = context_.now;
   send_times_.push_back(context_.now);
   if (send_times_.size() > kMaxSendTimeCount) send_times_.pop_front();
   unanswered_since_ = std::min(unanswered_since_, context_.now);
@@ -54,7 +57,8 @@ void SinkLink::send_request(ReleaseRequest request, bool awaiting_report) {
 
 bool SinkLink::is_request_due(bool awaiting_report) {
   const auto interval = awaiting_report ? kResultTimeoutFactor * get_timeout() : kIdleInterval;
-  return context_.check_deadline(report_time_ + std::min(interval, kIdleInterval));
+  return context_.check_deadline(std::min(report_time_ + std::min(interval, kIdleInterval),
+                                          request_time_ + kMaxRequestInterval));
 }
 
 void SinkLink::observe_report(NodeId sender, const ReleaseReport& report) {

@@ -31,6 +31,7 @@ class SinkLink {
   /// The sequence number at which the request last changed or became due, until it is answered.
   std::optional<std::int64_t> unanswered_sequence_;
   LocalTime report_time_ = kDistantPast;
+  LocalTime request_time_ = kDistantPast;
   /// When the first request since the last direct report was sent.
   LocalTime unanswered_since_ = kDistantFuture;
   bool relaying_ = false;

@@ -67,6 +67,19 @@ TEST_F(PairRegressionTest, SinkRepeatsAReleaseThatArrivesWithATick) {
   EXPECT_EQ(blank_count_, 0);
 }
 
+TEST_F(PairRegressionTest, AnswersToDelayedRequestsDoNotSilenceTheLeader) {
+  const auto leader = get_leader();
+  const auto sink = get_witness();
+  const auto request = std::make_shared<const Message>(ReleaseRequest());
+  for (auto delay = 0ms; delay < 300ms; delay += 10ms) {
+    cluster_->get_host(sink).enqueue_message(cluster_->get_time() + delay, leader,
+                                             cluster_->get_host(leader).get_incarnation(), request,
+                                             Delivery::kUrgent);
+  }
+  advance_time(290ms);
+  EXPECT_TRUE(get_status(sink).ready);
+}
+
 TEST_F(PairRegressionTest, DelayedStatusOfAnEndedSinkIsIgnored) {
   const auto sink = get_witness();
   cluster_->get_network().add_fault(
