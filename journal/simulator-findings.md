@@ -280,6 +280,42 @@ The next 300,000 seeds had five failures.
 
 [The recovery of the sink](sink-recovery.md) has the defects that real processes found there.
 
+## Fresh seeds with sink pairs
+
+About 1 or 2 fresh seeds in 1,000 failed, and the five known ones were thought to be faults of the checkers. Reading every failure of
+the next seeds gave 17 kinds in all, and 9 were the product's. A seed reproduces only on its own commit, so each product fault has a scenario or
+unit test.
+
+| Seed | Symptom | Cause in the product, and fix |
+| --- | --- | --- |
+| 601209 | A waiting GO was cancelled 350 ms after a panic. | The takeover queue ignored a Stop or panic for a request with a time tag or delay. After a Stop, that GO ran. The checker now requires that no GO takes over after a later Stop. |
+| 600855, 602930 | Another console's cue was one frame late. | A takeover ran at the start of a frame, before the requests of the previous one. It now waits for them. |
+| 802057 | A waiting GO was refused. | It was taken to precede a copy, whose original an earlier request had then matched. The copy is checked again for each request. |
+| 700051 | A required surface was blank 3 s after a forced recovery. | For 5 s, every suspect sink was declared lost, even a last member that had answered since. Now only those that stay silent are. |
+| 400274 | `verify` reported `released_late`. | It learned that a pair was excluded only from a tick of another pair. The exclusion now also applies from the round's frame. |
+| 800333 | A blank tick, although a player and a sink worked. | A release that arrived in the same step as a tick was not repaired for the next frame. |
+| 801212 | Two members started a tick 9.9 ms apart. | Under reordering, the arbiter changed 10 times in 350 ms. Each change doubled the followers' error bounds, until samples that were delayed by milliseconds replaced their estimates, and the next arbiter passed such a time on as exact. The bound now doubles only once. The change alters the run, so the seed does not prove this cause. |
+| 801786 | A sink reported no leader, 1.3 s after the last fault. | It kept answering delayed requests, and each answer postponed the leader's next one. The leader now asks at least every 100 ms. |
+| 800568 | A blank tick, although a member presented. | [Open](bugs/joining-sink-fences-its-partner.md). |
+
+| Seed | Fault of the checker | Replacement |
+| --- | --- | --- |
+| 500183 | It read from the log whether a waiting request was a copy, but a request in between had used up the match. | It applies its rules to the waiting requests at the time of the refusal. The same now limits an early fade, which any waiting transport command had excused. |
+| 501143, 601985 | It took a request for held if any hold began within 7 ms. With six sinks, a batch may wait 8 ms. | It asks the leader which requests it holds. No other request may be late. |
+| 701074 | A held request may be cancelled by a panic. | That is accepted if it was held and a panic was sent after it. |
+| 400298 | A permission was judged by the 50 ms before the member learned of the release, in which it was in doubt. | It is judged from the member's last tick before its hold, in the releasing round. My first version missed that a sole member holds and releases in one step. |
+| 400228 | The rule for a sink that resumed from a player did not apply to pairs. | It does, with its duty to complete the backfill in 250 ms. The other sink counts as a source. |
+| 602261 | It required a picture of an optional pair that the leader could not hear, which the protocol gives up. | Such a pair is excused only once a round has removed its last member, and until 250 ms after the links have healed. |
+| 710653 | A tick of an outage was displayed late, and judged by the sink's first output after it. | It is judged by the last output before. |
+| 800914 | A cut-off sink "reached" itself as the arbiter and witness of a round that it had not received. | One of the three must have the round. |
+
+**Speed.** A seed costs 0.6 to 0.8 s, and 0.24 s with one sink, so 100,000 cost about 20 core hours. The profile is flat: the nodes'
+own code takes two thirds, and no function more than 5%. On 28 seeds (17.5 s), mimalloc gained 3%, and a build with a profile and link-time
+optimisation 26%, for two more builds of 8 to 15 core minutes. Neither was kept.
+
+`scripts/mutate` ran one mutant at a time, and 2,000 seeds before the scenarios. It now runs several, and the scenarios after 100 seeds. At first
+every copy of the tree missed the compiler cache, because `__FILE__` contained its path.
+
 ## Known limits
 
 - If the voters and the sink's disk all lose the last release, a sink that has resumed from the

@@ -17,5 +17,3 @@ Each was seen rarely or only read, and has no test. Confirmed bugs are in the [k
 | A quotation across rows merges cues in a tab-separated sheet whose rows omit their last cells. | Read. |
 | After two power losses and a wall clock step of 1.65 s, a timecode cue runs 3,045 ms early and is not repeated. The manual's limit is 3 s. | Seen once, in `ClockSkipOverTheFrameOfAReleasedStartDoesNotAddToTheLeadOfACue` with that step. Not diagnosed. |
 | With a flapping rack, the simulator exceeds 90 ms or excludes a healthy sink in 1 or 2 of 90 values of `CUELOCK_LOAD_SEED`. | In the one trace that was read, the flapping sink was excluded late. |
-| `verify` reports `released_late` falsely if the only pair that still presented was declared lost by a forced recovery. | Seed 400274 with `--sinks 6` at f201e06e. |
-| About 1 or 2 fresh seeds in 1,000 fail in a checker. | At 122308e0, of 1,540: 500183, where `check_refusal` probably misses a consumed match, and 501143, whose takeover hold began after 8.1 ms instead of 7. At f201e06e, of 1,500: 400298, where `HoldChecker` forgets a permission after 4 ticks in doubt; 400228, where an erased sink had only a projection; and the one above. |

@@ -126,8 +126,13 @@ void DisplayChecker::check_doubt(NodeId sink) const {
   const auto start = sinks_.at(sink).doubt_start;
   if (start + kCatchUpTimeout > now || !members_.is_member(sink)) return;
   const auto& round = members_.get_latest_round();
-  if (members_.can_end_doubt() &&
-      get_fault_end({sink, round.arbiter, round.witness}) + kCatchUpTimeout <= now) {
+  const NodeList deciders{sink, round.arbiter, round.witness};
+  // Otherwise the round has given the roles to sinks that are cut off from it.
+  const bool has_round = std::ranges::any_of(deciders, [&](NodeId node) {
+    const auto& host = cluster_.get_host(node);
+    return host.is_running() && host.get_sink_round().position == round.position;
+  });
+  if (has_round && members_.can_end_doubt() && get_fault_end(deciders) + kCatchUpTimeout <= now) {
     throw Violation("{} stays in doubt although it reaches the arbiter and the witness",
                     rig_.get_node_name(sink));
   }

@@ -1,6 +1,7 @@
 // Starts of a rig in which a sink or a pair is absent or erased, and the loss of a whole pair.
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/scenario.h"
 
@@ -266,6 +267,27 @@ TEST_F(OptionalPairTest, CuesResumeWithoutAnOperatorAfterItsLoss) {
   EXPECT_THAT(reply, is_acknowledged());
   EXPECT_LE(reply.assigned_frame - reply.requested_frame, 10);
   EXPECT_THAT(send_request(make_cue()), is_acknowledged());
+}
+
+class KnownBugJoiningSinkTest : public Scenario {
+ protected:
+  void TearDown() override {}
+};
+
+TEST_F(KnownBugJoiningSinkTest, DoesNotFenceItsCutOffPartnerBeforeItPresents) {
+  start_cluster(make_rig(3, 3, 6));
+  const auto& rig = cluster_->get_rig();
+  // The pair with neither role.
+  const auto pair =
+      rig.list_pair_sinks(3 - rig.get_pair(get_arbiter()) - rig.get_pair(get_witness()));
+  cut_links({pair[1]}, exclude_nodes(nodes_, players_));
+  cut_power({pair[0]});
+  advance_time(300ms);
+  ASSERT_EQ(blank_count_, 0);
+  start_nodes({pair[0]});
+  constexpr auto kJournalPath = "journal/bugs/joining-sink-fences-its-partner.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(advance_time(500ms)) << kJournalPath,
+                          "is connected to member " + rig.get_node_name(pair[1]));
 }
 
 using ErasedPairTest = Scenario;
