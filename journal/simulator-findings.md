@@ -283,7 +283,7 @@ The next 300,000 seeds had five failures.
 ## Fresh seeds with sink pairs
 
 About 1 or 2 fresh seeds in 1,000 failed, and the five known ones were thought to be faults of the checkers. Reading every failure of
-the next seeds gave 17 kinds in all, and 9 were the product's. A seed reproduces only on its own commit, so each product fault has a scenario or
+the next seeds gave 18 kinds in all, and 9 were the product's. A seed reproduces only on its own commit, so each product fault has a scenario or
 unit test.
 
 | Seed | Symptom | Cause in the product, and fix |
@@ -306,6 +306,7 @@ unit test.
 | 400298 | A permission was judged by the 50 ms before the member learned of the release, in which it was in doubt. | It is judged from the member's last tick before its hold, in the releasing round. My first version missed that a sole member holds and releases in one step. |
 | 400228 | The rule for a sink that resumed from a player did not apply to pairs. | It does, with its duty to complete the backfill in 250 ms. The other sink counts as a source. |
 | 602261 | It required a picture of an optional pair that the leader could not hear, which the protocol gives up. | Such a pair is excused only once a round has removed its last member, and until 250 ms after the links have healed. |
+| 1000108 | A Stop excused a refusal within 500 ms, but the queue also ends for an older request behind its head. | A Stop excuses it only if it is later than that request or one behind it. |
 | 710653 | A tick of an outage was displayed late, and judged by the sink's first output after it. | It is judged by the last output before. |
 | 800914 | A cut-off sink "reached" itself as the arbiter and witness of a round that it had not received. | One of the three must have the round. |
 

@@ -275,13 +275,16 @@ class DuplicateRules {
   void check_refusal(const LoggedRequest& logged, const Press& uncopied, const Show& show) {
     const auto window = frame_rate_.count_frames(kGroupWindow);
     const auto frame = logged.stamped.received_frame;
+    const auto precedes_stop = [&](const LoggedRequest& waiting) {
+      return waiting.stamped.received_frame < stop_frame_ && is_undone_by_panic(waiting);
+    };
     // The logged reason of `later` may differ, because a request before it can use up the match.
     const auto ends_wait = [&](const LoggedRequest& later) {
       return evaluate_request(later, show).reason == RefusalReason::kDuplicateGo ||
-             has_verb(later.stamped.request, is_panic);
+             has_verb(later.stamped.request, is_panic) || precedes_stop(later);
     };
     if (can_wait_for_takeover(logged.stamped.request) && uncopied.get_frame() <= frame + window &&
-        stop_frame_ < frame - window && !has_waiting_request(logged, ends_wait))
+        !precedes_stop(logged) && !has_waiting_request(logged, ends_wait))
       throw Violation("{} was refused although the followed console was silent",
                       describe_request(logged));
   }
