@@ -19,5 +19,6 @@ if the log has a stop.
 | Two equal losses in a row looked like one counter for several universes, so a voter submitted a merged change. | That takes eight equal steps. |
 | Art-Net without sequence numbers shows no loss. | Only the leader submits its clips; the others treat every packet as a gap. |
 | A restarted voter sent the levels of the desk that it heard first. | It listens for 1.1 s. An Art-Net desk that repeats its channels less often can still be missed. |
+| That listening ignored changes, so after a restart of every voter a stop was lost, and a clip did not start if the log had any stop. | Changes in that time are tracked as a gap. |
 
 **Tests.** `UniverseTrackerTest.*`, `SourceSelectorTest.LostPacketOrTimeoutIsAGap` and `test_each_change_fires_once_through_packet_loss_and_a_restarted_voter`.

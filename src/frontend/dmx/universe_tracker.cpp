@@ -32,15 +32,16 @@ DmxChange UniverseTracker::handle_packet(const DmxPacket& packet, LocalTime arri
                                          bool is_leader) {
   const auto verdict = selector_.classify_packet(packet, arrival);
   if (verdict == SourceSelector::Verdict::kIgnored) return {};
-  if (arrival < discovery_end_) {
+  const bool is_discovering = arrival < discovery_end_;
+  if (is_discovering && std::exchange(discovered_source_, packet.source_id) != packet.source_id) {
+    std::ranges::fill(fixtures_, TrackedFixture());
     last_arrival_ = kDistantPast;
-    return {};
   }
   const auto previous_arrival = std::exchange(last_arrival_, arrival).value_or(arrival);
   // Without sequence numbers no loss shows, so only one voter may act on its own packets.
-  const bool has_gap = verdict == SourceSelector::Verdict::kAfterGap ||
-                       previous_arrival == kDistantPast || (!packet.sequence && !is_leader);
-  const bool sends_all_levels = std::exchange(needs_all_levels_, false);
+  const bool has_gap = verdict == SourceSelector::Verdict::kAfterGap || is_discovering ||
+                       (!packet.sequence && !is_leader);
+  const bool sends_all_levels = std::exchange(needs_all_levels_, is_discovering);
   DmxChange change;
   DmxTranslator translator(names_);
   std::vector<std::size_t> level_indexes;
@@ -55,9 +56,10 @@ DmxChange UniverseTracker::handle_packet(const DmxPacket& packet, LocalTime arri
     } else if (fixture.state.clip_number != previous.clip_number ||
                fixture.state.is_paused != previous.is_paused) {
       if (fixture.state.clip_number != previous.clip_number) fixture.gap_start = previous_arrival;
-      fixture.gap_end = fixture.change_time = arrival;
+      fixture.gap_end = fixture.change_time = std::max(arrival, discovery_end_);
     }
   }
+  if (is_discovering) return {};
   change.hash = hash_actions(translator.get_actions(), universe_.number);
   for (const auto index : level_indexes)
     translator.add_level(universe_.fixtures[index], fixtures_[index].state.level);

@@ -62,10 +62,11 @@ class UniverseTracker {
   SourceSelector selector_;
   /// Until then, a desk that outranks the selected one may not have been heard.
   LocalTime discovery_end_;
+  /// The desk that `fixtures_` follow until then. Its changes are corrected afterwards.
+  std::optional<std::uint64_t> discovered_source_;
   /// Parallel to DmxUniverse::fixtures.
   std::vector<TrackedFixture> fixtures_;
-  /// Of the packet in `fixtures_`. kDistantPast if there is none, but a desk was already sending
-  /// when this voter started.
+  /// Of the packet in `fixtures_`.
   std::optional<LocalTime> last_arrival_;
   bool needs_all_levels_ = true;
 };

@@ -114,6 +114,28 @@ TEST_F(UniverseTrackerTest, RestartedVoterReplacesAClipThatStartedAfterTheStop) 
   EXPECT_EQ(list_action_types(reconcile_layers()), play_);
 }
 
+TEST_F(UniverseTrackerTest, ChangeWhileTheVoterListensForDesksIsCorrectedAfterwards) {
+  show_clip(1);
+  send_clips(1);
+  while (now_ < LocalTime(1s)) send_clips(0);
+  EXPECT_FALSE(tracker_.is_reconciliation_due(now_));
+  while (now_ < LocalTime(2s)) send_clips(0);
+  EXPECT_EQ(list_action_types(reconcile_layers()), std::vector{ActionType::kStop});
+}
+
+TEST_F(UniverseTrackerTest, ClipThatIsSelectedWhileTheVoterListensStartsAfterAnEarlierStop) {
+  stop_frame_ = ShowFrame(1);
+  while (now_ < LocalTime(500ms)) send_clips(0);
+  while (now_ < LocalTime(2s)) send_clips(1);
+  EXPECT_EQ(list_action_types(reconcile_layers()), play_);
+}
+
+TEST_F(UniverseTrackerTest, StartingVoterForgetsTheClipsOfABackupDesk) {
+  send_packet({.priority = 50, .source_id = 1}, 1, 0, true);
+  while (now_ < LocalTime(2s)) send_packet({.priority = 100}, 0, 0, true);
+  EXPECT_FALSE(tracker_.is_reconciliation_due(now_));
+}
+
 TEST_F(UniverseTrackerTest, NewDeskStartsItsClipsAfterAnEarlierStop) {
   stop_frame_ = ShowFrame(1);
   now_ += 5s;
