@@ -55,6 +55,9 @@ SinkCommandReply OutputControl::receive_command(Incarnation sender, const SinkCo
   if (command.sequence > sequence) {
     sequence = command.sequence;
     refusal = execute_command(command);
+  } else if (command.is_panic_shared) {
+    // It passes an unanswered command. Its version orders it, and it needs no result.
+    merge_writes(command.writes);
   }
   return {sender, sequence, refusal, context_.sink_round, get_member_id()};
 }

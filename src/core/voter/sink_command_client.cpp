@@ -215,6 +215,15 @@ void SinkCommandClient::send_queued_commands(const LateMutePolicy& decide_late_m
     std::ranges::rotate(queue_, queue_.begin() + 1);
   } else if (++first.send_count > kMaxBlockingSendCount) {
     // Nor does a mute wait for a reply that may never come.
+    for (const auto& queued : queue_) {
+      if (!queued.command.is_panic_shared || queued.command.writes.empty() ||
+          decide_command(queued) != kSend)
+        continue;
+      // The sink must judge it, and with its own sequence would skip the commands before it.
+      auto command = queued.command;
+      command.sequence = 0;
+      context_.multicast_message(context_.rig.list_sinks(), command);
+    }
     const auto mute = std::find_if(queue_.rbegin(), queue_.rend() - 1, [&](const auto& queued) {
       return queued.command.verb == SinkVerb::kMute && !queued.command.writes.empty() &&
              !queued.command.is_panic_shared && decide_command(queued) == kSend;

@@ -176,6 +176,57 @@ TEST_P(BroadcastPanicTest, IgnoredMuteOfAPanicDoesNotDelayAnOperatorsMute) {
   EXPECT_TRUE(attempt.reply);
 }
 
+TEST_P(BroadcastPanicTest, MutePassesAnUnansweredCommand) {
+  const auto voter = list_followers().front();
+  send_datagram(voters_, kGo);
+  advance_time(1s);
+  kill_nodes(exclude_nodes(voters_, {voter}));
+  advance_time(1s);
+  cluster_->get_network().add_fault(sinks_, {voter}, kLinkDown, 3s);
+  cluster_->submit_sink_command(voter, {SinkVerb::kRestore});
+  advance_time(50ms);
+  send_datagram({voter}, kPanic);
+  advance_time(200ms);
+  EXPECT_TRUE(muted_);
+}
+
+TEST_P(BroadcastPanicTest, MuteThatPassesACommandIsIgnoredIfThePanicRan) {
+  const auto voter = list_followers().front();
+  cut_links({voter}, exclude_nodes(voters_, {voter}), 10s);
+  advance_time(1s);
+  cluster_->get_network().add_fault(sinks_, {voter}, kLinkDown, 3s);
+  cluster_->submit_sink_command(voter, {SinkVerb::kRestore});
+  advance_time(50ms);
+  send_datagram(voters_, kPanic);
+  advance_time(4s);
+  EXPECT_FALSE(muted_);
+}
+
+TEST_P(BroadcastPanicTest, SecondPanicMutesIfTheQuorumFailsAfterTheFirst) {
+  send_datagram(voters_, kPanic);
+  advance_time(70ms);
+  cluster_->get_network().add_fault(voters_, voters_, kLinkDown, 3s);
+  send_datagram(voters_, kPanic);
+  advance_time(150ms);
+  EXPECT_TRUE(muted_);
+}
+
+TEST_P(BroadcastPanicTest, PanicAfterAPanicAndAGoRunsOrMutesIfTheQuorumFails) {
+  for (int step = 0; step < 8; ++step) {
+    send_datagram(voters_, kPanic);
+    advance_time(18ms);
+    send_datagram(voters_, kGo, "1");
+    advance_time(step * 2ms);
+    send_datagram(voters_, kPanic);
+    advance_time((step % 4) * 1ms);
+    cluster_->get_network().add_fault(voters_, voters_, kLinkDown, 1s);
+    advance_time(300ms);
+    EXPECT_TRUE(muted_ || compute_playback().positions.at(0) == kEmpty) << "step " << step;
+    advance_time(3s);
+    send_sink_command(SinkVerb::kRestore);
+  }
+}
+
 using KnownBugBroadcastCopyTest = BroadcastCopyTest;
 
 TEST_F(KnownBugBroadcastCopyTest, CopyThatReachesItsHost700MsLateDoesNotFire) {
@@ -186,6 +237,24 @@ TEST_F(KnownBugBroadcastCopyTest, CopyThatReachesItsHost700MsLateDoesNotFire) {
   advance_time(1s);
   constexpr auto kJournalPath = "journal/bugs/late-broadcast-copy-fires-again.md";
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_playhead(), 1) << kJournalPath, kJournalPath);
+}
+
+TEST_F(KnownBugBroadcastCopyTest, FailedPanicInTheFrameOfAPanicAndAGoMutes) {
+  bool is_panic_lost = false;
+  // The commands have one frame in some of these steps.
+  for (int step = 0; step < 8 && !is_panic_lost; ++step) {
+    send_datagram(voters_, kPanic);
+    send_datagram(voters_, kGo, "1");
+    advance_time(10ms);
+    cluster_->get_network().add_fault(voters_, voters_, kLinkDown, 1s);
+    send_datagram(voters_, kPanic);
+    advance_time(300ms);
+    is_panic_lost = !muted_ && compute_playback().positions.at(0) != kEmpty;
+    advance_time(3s);
+    send_sink_command(SinkVerb::kRestore);
+  }
+  constexpr auto kJournalPath = "journal/bugs/broadcast-panic-mutes.md";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_panic_lost) << kJournalPath, kJournalPath);
 }
 
 TEST_F(KnownBugBroadcastCopyTest, GoThatPassesAnEqualGoIsNoDoublePress) {
