@@ -61,7 +61,7 @@ Under loss, following trades repeated GOs for skipped ones. Without cue numbers,
 - An HTTP or WebSocket command is refused if the main console fails within 500 ms of a command, other than a fade, that this console has not sent.
 - A panic that the followed console lost still runs, also after that console's next GO, which then does not fire again.
 - After the isolation of its voter, a desk's next unnumbered GO can match the other desk's previous one, and [one GO is skipped](bugs/shifted-unnumbered-go-is-skipped.md).
-- The [late retry](bugs/grouped-go-retry.md) and the [copy from a closed stream](bugs/closed-stream-copy-fires-again.md) are over 500 ms late, so they stay open in both designs.
+- The [late retry](bugs/grouped-go-retry.md) is over 500 ms late, so it fires again in both designs.
 
 ## Review
 

@@ -1,4 +1,4 @@
-# A grouped console's retry fired a GO twice (partly open)
+# A grouped console's retry fired a GO twice (partly a limit)
 
 **Found by** an independent model tester of request histories. One console's voter could not send, and its retry through
 another voter came 2 s after the other console's GO.
@@ -16,7 +16,7 @@ The second required an outage of 1 s, so [a shorter stall fired two cues](groupe
 **Cost.** A console's own command is refused once if it equals an uncopied one from the moment of a failure, at most 5 s
 earlier. A GO without a cue number then raises `go_ambiguous`.
 
-**Open, with no fix in the voters.** Voter V has been silent for 3 s. The backup's GO runs at time t, and a GO of the main console
+**Limit.** Voter V has been silent for 3 s. The backup's GO runs at time t, and a GO of the main console
 reaches another voter at t + 1 s.
 
 1. The main console sent it to V at t, timed out and retried. One cue must have fired.
@@ -26,4 +26,4 @@ V never delivers anything, so the voters receive the same bytes at the same time
 both is the failed first version. An exact fix needs the time of the first attempt from the client.
 
 **Tests.** `ConsoleGroupTest.RetryOfAnUnconfirmedCopyIsADuplicate`, `RetryAfterAStallThatDropsTheVotersBacklogIsADuplicate`,
-`OwnCommandsRunWhileAVoterIsDown` and `LateGoFiresUnlessItCanBeARetry`; `KnownBugConsoleGroupTest` for the open case.
+`OwnCommandsRunWhileAVoterIsDown` and `LateGoFiresUnlessItCanBeARetry`; `KnownBugConsoleGroupTest` for the limit.

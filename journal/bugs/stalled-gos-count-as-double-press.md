@@ -1,4 +1,4 @@
-# Two GOs in a short stall of one stream fire one cue (open)
+# Two GOs in a short stall of one stream fire one cue (limit)
 
 **Found by** an independent model tester of the clients, in 3 of 3 runs.
 

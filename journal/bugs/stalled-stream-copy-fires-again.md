@@ -8,7 +8,7 @@
 
 **Fix.** `ForwardedRequests` carries the uncertainty, and the leader also looks for an original within 500 ms of the start of the stall.
 
-The first version also did so for the last command of a TCP backlog, whose time is exact. That [lost a new GO, Stop or action](stalled-new-command-counts-as-copy.md). A connection that closes in the stall [still fires twice](closed-stream-copy-fires-again.md).
+The first version also did so for the last command of a TCP backlog, whose time is exact. That [lost a new GO, Stop or action](stalled-new-command-counts-as-copy.md). A connection that closes in the stall [needed another fix](closed-stream-copy-fires-again.md).
 
 **Cost.** Two fields in a message between voters. After such a stall, a console's own command is refused if it equals an uncopied one from up to 950 ms before.
 

@@ -1,4 +1,4 @@
-# Later input renewed a TCP command in a short stall (partly open)
+# Later input renewed a TCP command in a short stall (partly a limit)
 
 **Found by.** The model that [sorted stalled backlogs](stalled-connections-reordered.md).
 
@@ -21,14 +21,17 @@ A datagram counted as the first of its socket, so beside UDP faders a GO ran aft
 The first version also moved a GO before [a datagram](stalled-go-passes-datagram.md) and
 [a panic](earlier-go-supersedes-stalled-panic.md).
 
-**Open.** An older TCP fader value can still replace a level that was set later in the stall. Dating a value with input
+**Rejected for fader values.** Dropping a value with input behind it if another socket has one that may be later. That only swaps which of two histories is wrong, and
+picks the more common one: when a desk writes several faders at once, all but the last have input behind them and are as new as that one. It also applied after any delay of 5 ms.
+
+**Limit.** An older TCP fader value can still replace a level that was set later in the stall. Dating a value with input
 behind it at the start of the stall was undone, because [an accepted, newer value then
 lost to an earlier `level` cue](stalled-tcp-fader-value-lost.md). The time of such a value cannot be known. The expected failure
 is `KnownBugBacklogTest.LaterInputDoesNotRenewAFaderValue`.
 
 In a longer stall, a mute with input behind it [wins over a restore](../output-registers.md) that may have followed it, and raises an alarm.
 
-**Tests.** `BacklogOrderTest.*`, `test_later_input_does_not_renew_a_command_in_a_short_stall`
+**Tests.** `BacklogOrderTest.*`, `LevelBacklogTest.*`, `test_later_input_does_not_renew_a_command_in_a_short_stall`
 
 **Why no fix exists.** A value arrives by TCP, a `level` cue on another connection, and more input behind the value. The value's socket may have become
 readable through earlier input, or the cue may have gone to another voter. The kernel then keeps the same bytes and the same last timestamp whether the value came before

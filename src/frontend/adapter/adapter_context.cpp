@@ -13,7 +13,12 @@ namespace {
 constexpr std::size_t kMaxDatagramBytes = 65'536;
 /// Other sockets are served after this many.
 constexpr int kMaxDatagramsPerEvent = 32;
-/// The backlog of a stall is read for this long, so that the hub can sort all of it.
+/// A stall that is too short for StallDetector shows only in the age of a port's first datagram.
+constexpr Duration kMinBacklogAge = 5ms;
+/// The work of a datagram grows with its size, so each counts as at least kMinDatagramBytes.
+constexpr std::size_t kMaxShortBacklogBytes = 64UL << 10;
+constexpr std::size_t kMinDatagramBytes = 64;
+/// The backlog of a detected stall is read for this long, so that the hub can sort all of it.
 constexpr Duration kMaxBacklogReadTime = 50ms;
 /// An interface may get its address after the start, and loses its groups if it is created again.
 constexpr Duration kGroupJoinInterval = 1s;
@@ -59,6 +64,8 @@ struct AdapterContext::DatagramPort {
   Socket socket;
   std::size_t address_index = 0;
   bool is_shared = false;
+  /// Its backlog has exceeded kMaxShortBacklogBytes, and it has not been empty since.
+  bool is_flooded = false;
   std::vector<DatagramHandler> handlers;
   ReadWatch watch;
 };
@@ -162,9 +169,15 @@ void AdapterContext::listen_for_midi(const std::filesystem::path& path, MidiHand
 
 void AdapterContext::receive_datagrams(DatagramPort& port) {
   const auto start_time = read_monotonic_clock();
+  bool is_short_backlog = false;
+  std::size_t byte_count = 0;
   for (int count = 1;; ++count) {
     auto datagram = port.socket.receive_bytes(receive_buffer_);
+    if (!datagram) port.is_flooded = false;
     if (!datagram || datagram->bytes.empty()) return;
+    if (count == 1)
+      is_short_backlog = datagram->arrival < start_time - kMinBacklogAge && !port.is_flooded;
+    byte_count += std::max(datagram->bytes.size(), kMinDatagramBytes);
     datagram->address_index = port.address_index;
     datagram->is_shared = port.is_shared;
     datagram->has_earlier_input = count > 1;
@@ -172,9 +185,12 @@ void AdapterContext::receive_datagrams(DatagramPort& port) {
       for (const auto& handler : port.handlers) handler(*datagram, *console);
     }
     if (count < kMaxDatagramsPerEvent) continue;
-    const bool is_backlog = datagram->arrival < start_time &&
-                            hub_.get_stream_arrival(datagram->arrival).uncertainty > Duration();
-    if (!is_backlog || read_monotonic_clock() - start_time > kMaxBacklogReadTime) return;
+    if (datagram->arrival >= start_time) return;
+    if (is_short_backlog && byte_count < kMaxShortBacklogBytes) continue;
+    port.is_flooded |= is_short_backlog;
+    if (hub_.get_stream_arrival(datagram->arrival).uncertainty == Duration() ||
+        read_monotonic_clock() - start_time > kMaxBacklogReadTime)
+      return;
   }
 }
 

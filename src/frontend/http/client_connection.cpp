@@ -126,6 +126,8 @@ void ClientConnection::receive_input() {
     caller_.arrival = backlog_.observe_read(
         context_.dispatcher.get_hub().get_stream_arrival(caller_.arrival.latest), bytes.size(),
         read_monotonic_clock());
+    caller_.arrival = backlog_.exclude_peer_close(socket_.native_handle(), caller_.arrival,
+                                                  stream_.is_encrypted());
     consume_input(bytes);
     received_bytes_ += bytes.size();
     // The last flight of a handshake may bring a request, which only the next turn decrypts.

@@ -85,9 +85,11 @@ void OscTcpListener::receive_packets(Connection& connection) {
   const auto input = connection.socket.receive_bytes(buffer);
   if (!input) return;
   connection.last_input_time = input->arrival;
-  const auto arrival =
+  auto arrival =
       connection.backlog.observe_read(context_.get_hub().get_stream_arrival(input->arrival),
                                       input->bytes.size(), read_monotonic_clock());
+  arrival =
+      connection.backlog.exclude_peer_close(connection.socket.get_descriptor(), arrival, false);
   const auto result = connection.framer.read_packets(input->bytes, [&](std::string_view packet) {
     on_packet_(connection.peer, packet,
                connection.backlog.observe_message(arrival, connection.framer.has_unread_bytes()));

@@ -29,6 +29,9 @@ class HttpPipeline:
         self._connection.sock.sendall(message.encode())
         self._pending_count += 1
 
+    def finish_sending(self):
+        self._connection.sock.shutdown(socket.SHUT_WR)
+
     def receive_replies(self):
         """Returns the replies to all pending requests, in the order sent."""
         replies = []

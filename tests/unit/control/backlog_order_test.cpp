@@ -183,7 +183,7 @@ TEST(ShortStallTest, OlderStreamValueDoesNotReplaceADatagramInAShortStall) {
   EXPECT_EQ(hub.take_input().levels.back().arrival, LocalTime(50ms));
 }
 
-TEST(KnownBugBacklogTest, DatagramOfALaterTurnPrecedesALaterOneOfAnotherPort) {
+TEST(KnownBugBacklogTest, InputOfALaterTurnPrecedesALaterOneOfAnotherSocket) {
   const Rig rig = make_control_rig();
   ControlHub hub(rig, NodeId(0), {.on_input = [] {}});
   for (const auto time : {50ms, 30ms}) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <boost/asio/ip/tcp.hpp>
 #include <thread>
 
 #include "control/stall_detector.h"
@@ -19,6 +20,30 @@ TEST(StallDetector, SecondStallKeepsTheStartOfTheFirst) {
     if (runs_between_stalls) context.poll();
     std::this_thread::sleep_for(100ms);
     EXPECT_LE(detector.get_arrival(last_byte_time).get_earliest(), start_time);
+  }
+}
+
+TEST(PeerCloseTest, MessageBeforeAnImmediateCloseKeepsItsTimeUnlessItIsEncrypted) {
+  using boost::asio::ip::tcp;
+  boost::asio::io_context context;
+  tcp::acceptor acceptor(context, {boost::asio::ip::address_v4::loopback(), 0});
+  tcp::socket client(context);
+  client.connect(acceptor.local_endpoint());
+  auto server = acceptor.accept();
+  const auto send_time = read_monotonic_clock();
+  client.send(boost::asio::buffer("go"));
+  client.close();
+  std::array<char, 8> buffer{};
+  for (boost::system::error_code error; !error;)
+    server.read_some(boost::asio::buffer(buffer), error);
+  const Arrival read{read_monotonic_clock(), 100s};
+  for (const bool is_encrypted : {false, true}) {
+    StreamBacklog backlog;
+    const auto arrival = backlog.observe_message(
+        backlog.exclude_peer_close(server.native_handle(), read, is_encrypted), false);
+    EXPECT_GT(arrival.latest, send_time - 10s);
+    EXPECT_EQ(arrival.get_earliest(), read.get_earliest());
+    EXPECT_EQ(arrival.has_later_input, is_encrypted);
   }
 }
 

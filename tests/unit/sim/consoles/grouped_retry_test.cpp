@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 // A console of a group retries its copy of a GO through an outage of the whole cluster.
 
 #include "sim/show_scenario.h"
@@ -86,21 +84,6 @@ TEST_F(GroupedRetryTest, CopyFromAStalledStreamCountsFromTheStartOfTheStall) {
     advance_time(1s);
     send_request(make_transport(TransportVerb::kGo, {}, "main"));
   }
-}
-
-using KnownBugGroupedRetryTest = GroupedRetryTest;
-
-/// Closing the connection renews the time of its last command, and is no later input.
-TEST_F(KnownBugGroupedRetryTest, CopyFromAStreamThatClosedInTheStallIsADuplicate) {
-  advance_time(550ms);
-  auto copy = make_transport(TransportVerb::kGo, {}, "backup");
-  copy.request_id.insert(0, "osc-");
-  const auto reason =
-      wait_for_reply(cluster_->submit_request(list_followers()[0], copy, 380ms, false)).reason;
-  ASSERT_THAT(reason, testing::AnyOf(RefusalReason::kNone, RefusalReason::kDuplicateGo));
-  constexpr auto kJournalFile = "journal/bugs/closed-stream-copy-fires-again.md";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reason, RefusalReason::kDuplicateGo) << kJournalFile,
-                          kJournalFile);
 }
 
 }  // namespace
