@@ -4,23 +4,18 @@ Further arguments go to `cuelock bench`. docs/results/slow-network.md describes 
 """
 
 import argparse
-import json
 import random
-import re
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
-from compare import format_table
+from measurement import NETWORKS, ROOT, Figures, RunError, format_table, run_scenarios
 
-ROOT = Path(__file__).resolve().parents[1]
 KEYS = (
     "result on_time_pct worst_ms ran_per_s unacked blanks takeovers elections reschedules "
     "ack_p50_ms ack_p99_ms sink_in sink_out steal_pct late_p99_us"
 ).split()
-
-Figures = dict[str, object]
 
 
 def resolve_commit(name: str) -> str:
@@ -44,25 +39,12 @@ def build_commit(commit: str) -> Path:
     return directory / "build/release/cuelock"
 
 
-def run_benchmark(program: Path, network: str, arguments: list[str]) -> dict[str, Figures]:
-    """Returns the figures by scenario, with the emulator's lateness over all of them."""
-    wrapper = [] if network == "loopback" else [str(ROOT / "bench/emulate-network"), network]
-    command = [*wrapper, str(program), "bench", "--json", *arguments]
-    process = subprocess.run(command, capture_output=True, text=True)
-    print(process.stderr, process.stdout, sep="", end="", file=sys.stderr, flush=True)
-    if not process.stdout:
-        sys.exit(f"{program} exited with status {process.returncode} and printed no figures")
-    lateness = dict(re.findall(r" (late_p99_us)=(\d+)", process.stderr))
-    scenarios = json.loads(process.stdout)["scenarios"]
-    return {name: figures | lateness for name, figures in scenarios.items()}
-
-
 def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(
         prog="scripts/compare", description=__doc__, allow_abbrev=False
     )
     parser.add_argument("--commits", metavar="COMMIT", nargs=2, required=True)
-    parser.add_argument("--network", choices=["loopback", "lan", "slow"], default="loopback")
+    parser.add_argument("--network", choices=NETWORKS, default="loopback")
     parser.add_argument("--repeats", type=int, default=3, help="runs per commit (default: 3)")
     parser.add_argument("--seed", type=int, default=random.getrandbits(31), help="of round 1")
     options, bench_arguments = parser.parse_known_args()
@@ -80,8 +62,8 @@ def main() -> int:
     for seed in range(options.seed, options.seed + options.repeats):
         for index, program in enumerate(programs):
             arguments = [*bench_arguments, "--seed", str(seed)]
-            for scenario, figures in run_benchmark(program, options.network, arguments).items():
-                runs.setdefault(scenario, [[] for _ in commits])[index].append(figures)
+            for scenario, run in run_scenarios(program, options.network, arguments).items():
+                runs.setdefault(scenario, [[] for _ in commits])[index].append(run.figures)
     results = set()
     for scenario, runs_by_commit in runs.items():
         rows = [[scenario, *(commit[:7] for commit in commits)]]
@@ -94,4 +76,7 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    try:
+        sys.exit(main())
+    except RunError as error:
+        sys.exit(str(error))

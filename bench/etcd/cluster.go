@@ -22,8 +22,13 @@ const (
 
 type etcdCluster struct{ members [memberCount]*exec.Cmd }
 
-func getClientURL(index int) string { return fmt.Sprintf("http://127.0.0.1:%d", firstClientPort+index) }
-func getPeerURL(index int) string   { return fmt.Sprintf("http://127.0.0.1:%d", firstPeerPort+index) }
+func getClientURL(index int) string {
+	return fmt.Sprintf("http://%s:%d", getAddress(memberSubnet, index), firstClientPort+index)
+}
+
+func getPeerURL(index int) string {
+	return fmt.Sprintf("http://%s:%d", getAddress(memberSubnet, index), firstPeerPort+index)
+}
 
 // listEndpoints returns the client URLs of all members except excludedIndex (-1 excludes none).
 func listEndpoints(excludedIndex int) (endpoints []string) {
@@ -48,24 +53,32 @@ func selectEndpoints(members string, leaderIndex int) []string {
 	return nil
 }
 
-func connectClient(endpoints ...string) *clientv3.Client {
+func connectClient(localAddress net.IP, endpoint string) *clientv3.Client {
+	dialEndpoint := func(ctx context.Context, _ string) (net.Conn, error) {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: localAddress}}
+		return dialer.DialContext(ctx, "tcp", strings.TrimPrefix(endpoint, "http://"))
+	}
 	logConfig := zap.NewProductionConfig()
 	logConfig.Level.SetLevel(zap.ErrorLevel)
 	client, err := clientv3.New(clientv3.Config{
-		Endpoints:   endpoints,
+		Endpoints:   []string{endpoint},
 		DialTimeout: operationTimeout,
 		// Fixed flow-control windows disable gRPC's bandwidth-estimation pings.
 		DialOptions: []grpc.DialOption{
 			grpc.WithBlock(), grpc.WithInitialWindowSize(4 << 20), grpc.WithInitialConnWindowSize(4 << 20),
+			grpc.WithContextDialer(dialEndpoint),
 		},
 		LogConfig: &logConfig,
 	})
-	exitOnError(err, fmt.Sprint("connect to ", endpoints))
+	exitOnError(err, "connect to "+endpoint)
 	return client
 }
 
 func startCluster() *etcdCluster {
 	cluster := &etcdCluster{}
+	if isNetworkEmulated() {
+		routeMembers()
+	}
 	for index := range cluster.members {
 		cluster.startMember(index)
 	}
@@ -94,6 +107,10 @@ func (cluster *etcdCluster) startMember(index int) {
 		"--logger=zap",
 		"--log-level=error",
 	}
+	if isNetworkEmulated() {
+		userOption := fmt.Sprintf("--reuid=%d", firstMemberUserID+index)
+		arguments = append([]string{"/usr/bin/setpriv", userOption, "--pdeathsig=keep"}, arguments...)
+	}
 	command := createCommand(memberPriority, []string{"GOGC=400"}, arguments...)
 	exitOnError(command.Start(), "start etcd")
 	cluster.members[index] = command
@@ -107,7 +124,7 @@ func (cluster *etcdCluster) startMember(index int) {
 }
 
 func fetchStatus(memberIndex int) (*pb.StatusResponse, error) {
-	client := connectClient(getClientURL(memberIndex))
+	client := connectClient(driverAddress, getClientURL(memberIndex))
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
@@ -142,7 +159,7 @@ func (cluster *etcdCluster) moveLeader(targetIndex int) {
 		if leaderIndex == targetIndex {
 			return true
 		}
-		client := connectClient(getClientURL(leaderIndex))
+		client := connectClient(driverAddress, getClientURL(leaderIndex))
 		defer client.Close()
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()

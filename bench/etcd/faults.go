@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"syscall"
 	"time"
@@ -33,7 +34,7 @@ func prepareIsolation(leader *os.Process) func() {
 	var portPairs []string
 	for _, line := range strings.Split(runProgram("ss", "--no-header", "--tcp", "--numeric", "--processes"), "\n") {
 		if strings.Contains(line, fmt.Sprintf("pid=%d,", leader.Pid)) {
-			fields := strings.Fields(strings.ReplaceAll(line, "127.0.0.1:", ""))
+			fields := strings.Fields(regexp.MustCompile(`127[0-9.]+:`).ReplaceAllString(line, ""))
 			portPairs = append(portPairs, fields[3]+" . "+fields[4])
 		}
 	}

@@ -39,11 +39,13 @@ var (
 )
 
 // runInNetworkNamespace runs the driver with a private loopback interface, so that neither its
-// ports nor its nftables rules affect the host.
+// ports nor its nftables rules affect the host. The namespace of the emulated network is private already.
 func runInNetworkNamespace() {
 	command := createCommand(writerPriority, append(os.Environ(), roleVariable+"=driver"), os.Args...)
 	command.Stdout = os.Stdout
-	command.SysProcAttr.Cloneflags = syscall.CLONE_NEWNET
+	if !isNetworkEmulated() {
+		command.SysProcAttr.Cloneflags = syscall.CLONE_NEWNET
+	}
 	if os.Geteuid() != 0 {
 		command.SysProcAttr.Cloneflags |= syscall.CLONE_NEWUSER
 		command.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}

@@ -102,7 +102,7 @@ func runTrial(load workload, options trialOptions) (result trialResult) {
 	defer killProcesses(watchers.processes...)
 	var writers [writerCount]*clientv3.Client
 	for index := range writers {
-		writers[index] = connectClient(options.writerEndpoints[index%len(options.writerEndpoints)])
+		writers[index] = connectClient(getAddress(writerSubnet, index), options.writerEndpoints[index%len(options.writerEndpoints)])
 		defer writers[index].Close()
 	}
 	var operations []clientv3.Op

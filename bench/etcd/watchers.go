@@ -118,7 +118,7 @@ func openWatch(client *clientv3.Client, prefix string) pb.Watch_WatchClient {
 
 func runWatcher(index int, endpoint, prefix string) {
 	arrivalTimes := mapArrivalTimes(os.NewFile(3, "arrival_times"))
-	stream := openWatch(connectClient(endpoint), prefix)
+	stream := openWatch(connectClient(getAddress(watcherSubnet, index), endpoint), prefix)
 	prefaultHeap()
 	startDecoderThread(index)
 	fmt.Println("ready")

@@ -22,6 +22,7 @@ class Player final : public Node {
   void poll() override;
 
   [[nodiscard]] std::optional<Duration> get_clock_error() const { return clock_.get_error(); }
+  [[nodiscard]] LogIndex get_release_index() const { return release_.index; }
 
  private:
   /// Each sink fences the player by itself.

@@ -61,6 +61,7 @@ Result<> run_player(const ClusterConfig& config, NodeId id, const EndpointResolv
   MarkerFile marker(get_player_marker_path(config, config.get_node(id)));
   Player player(loop.get_context(), media, renderer, get_render_offset(config, id), &marker);
   loop.run_steps(player, [&] {
+    if (auto* tracer = loop.get_tracer()) tracer->observe_player(player.get_release_index());
     media.begin_poll(loop.get_context().now);
     player.poll();
     loop.get_maintenance().set_clock_error(player.get_clock_error());

@@ -42,6 +42,7 @@ enum class TraceEvent : std::uint32_t {
   // The value is a log index again. Only a sink of a pair has these.
   kMemberHeld,
   kProposed,
+  kAdopted,  ///< The value is the release index of a player.
 };
 
 struct TraceRecord {

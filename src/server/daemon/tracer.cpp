@@ -106,6 +106,10 @@ void Tracer::observe_leader(LogIndex last_index, LogIndex commit_index) {
   add_index(now, TraceEvent::kCommitted, commit_index);
 }
 
+void Tracer::observe_player(LogIndex release_index) {
+  add_index(read_monotonic_clock(), TraceEvent::kAdopted, release_index);
+}
+
 void Tracer::end_activity(std::optional<TraceEvent> activity) {
   const auto now = read_monotonic_clock();
   const auto start = std::exchange(activity_start_, now);

@@ -25,6 +25,7 @@ class Tracer final : public Node {
   void observe_outbox();
   void observe_counts(std::span<const DatagramCount> counts);
   void observe_leader(LogIndex last_index, LogIndex commit_index);
+  void observe_player(LogIndex release_index);
   /// Attributes the time since the previous call to `activity`, or else to waiting.
   void end_activity(std::optional<TraceEvent> activity);
 

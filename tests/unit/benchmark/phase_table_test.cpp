@@ -65,6 +65,15 @@ TEST_F(PhaseTableTest, CountsTheFirstHoldOfEachSurfaceBeforeTheRelease) {
   EXPECT_THAT(table, HasSubstr("2 surfaces on average; 1 were ever last, " + rig.surfaces[1].name));
 }
 
+TEST_F(PhaseTableTest, ACueIsOnAllPlayersOnceTheLastHasAdoptedItsRelease) {
+  const auto players = rig.list_nodes(Role::kPlayer);
+  for (const NodeId player : players)
+    add_record(player, TraceEvent::kAdopted, 111ms, player == players.back() ? 6 : 7);
+  EXPECT_THAT(format_table().value(), Not(HasSubstr("On all players")));
+  add_record(players.back(), TraceEvent::kAdopted, 125ms, 8);
+  EXPECT_THAT(format_table().value(), ContainsRegex("On all players +25.0 +25.0 +25.0 +5.0 +1\n"));
+}
+
 TEST_F(PhaseTableTest, WithoutHoldsTheSharesCoverTheTimeUntilTheRelease) {
   add_record(sink, TraceEvent::kSending, 103ms, Duration(2ms).count());
   add_record(sink, TraceEvent::kSending, 111ms, Duration(5ms).count());

@@ -71,10 +71,11 @@ class PhaseTable {
     committed_.add_delay(sample, traces_.find_time(voters_, kCommitted, sample.index));
     released_.add_delay(sample, release_time);
     if (rig_.has_sink_pairs()) {
-      held_by_sinks_.add_delay(sample, find_last_sink_time(kMemberHeld, sample.index));
+      held_by_sinks_.add_delay(sample, find_last_time(sinks_, kMemberHeld, sample.index));
       proposed_.add_delay(sample, traces_.find_time(sinks_, kProposed, sample.index));
-      released_by_sinks_.add_delay(sample, find_last_sink_time(kReleased, sample.index));
+      released_by_sinks_.add_delay(sample, find_last_time(sinks_, kReleased, sample.index));
     }
+    released_to_players_.add_delay(sample, find_last_time(players_, kAdopted, sample.index));
     decided_.add_delay(sample, decision_time);
     acknowledged_.add_delay(sample, sample.acknowledged_at);
     if (const auto adoptions = list_reports(kAdoptionReceived, sample.index, decision_time);
@@ -109,7 +110,7 @@ class PhaseTable {
     std::erase(followers, leader);
     auto text = format_phases() + format_last_surfaces();
     std::vector<std::pair<std::string, std::vector<NodeId>>> roles{
-        {"leader", {leader}}, {"follower", followers}, {"player", rig_.list_nodes(Role::kPlayer)}};
+        {"leader", {leader}}, {"follower", followers}, {"player", players_}};
     for (const NodeId sink : sinks_ | std::views::reverse)
       roles.insert(roles.begin(), {rig_.get_node_name(sink), {sink}});
     text += "Until 90% hold, %  receiving computing sending waiting\n";
@@ -120,10 +121,11 @@ class PhaseTable {
   }
 
  private:
-  [[nodiscard]] ShowTime find_last_sink_time(TraceEvent event, LogIndex index) const {
+  [[nodiscard]] ShowTime find_last_time(std::span<const NodeId> nodes, TraceEvent event,
+                                        LogIndex index) const {
     auto time = ShowTime::min();
-    for (const NodeId sink : sinks_)
-      time = std::max(time, traces_.find_time({&sink, 1}, event, index));
+    for (const NodeId node : nodes)
+      time = std::max(time, traces_.find_time({&node, 1}, event, index));
     return time;
   }
 
@@ -175,7 +177,7 @@ class PhaseTable {
                     round_trip, sync_time, "Phase, ms", "p50", "p99", "max", "limit", "samples");
     for (const auto* phase :
          {&stamped_, &committed_, &held_by_half_, &held_by_most_, &held_by_last_, &held_by_sinks_,
-          &proposed_, &released_, &released_by_sinks_, &adopted_, &decided_, &acknowledged_}) {
+          &proposed_, &released_, &released_by_sinks_, &released_to_players_, &adopted_, &decided_, &acknowledged_}) {
       if (phase->delays.empty()) continue;
       const auto [p50, p99, max] = compute_percentiles(phase->delays);
       text += fmt::format("{:<18}{:7.1f}{:7.1f}{:7.1f}{:7.1f}{:8}\n", phase->name,
@@ -257,6 +259,7 @@ class PhaseTable {
   const RigTrace& traces_;
   const std::vector<NodeId> voters_ = rig_.list_nodes(Role::kVoter);
   const std::vector<NodeId> sinks_ = rig_.list_nodes(Role::kSink);
+  const std::vector<NodeId> players_ = rig_.list_nodes(Role::kPlayer);
 
   // The shortest path is console, leader, followers, sink, players, sink, console.
   CuePhase stamped_{"Stamped", 1};
@@ -270,6 +273,7 @@ class PhaseTable {
   const int latch_hop_count_ = rig_.has_sink_pairs() ? 1 : 0;
   CuePhase released_{rig_.has_sink_pairs() ? "Latched" : "Released", 3 + latch_hop_count_, 1};
   CuePhase released_by_sinks_{"Known to all sinks", 5, 1};
+  CuePhase released_to_players_{"On all players", 4 + latch_hop_count_, 1};
   CuePhase adopted_{"Last confirmation", 5 + latch_hop_count_, 1};
   CuePhase decided_{"Outcome sent", 5 + latch_hop_count_, 1};
   CuePhase acknowledged_{"Acknowledged", 6 + latch_hop_count_, 1};
