@@ -98,7 +98,7 @@ TABLES = {
         ),
     ),
     "faults": Table(
-        "screen_max_ms worst_ms gap_p50_ms gap_max_ms on_time_pct unacked defects spurious",
+        "max_frames gap_p50_ms gap_max_ms on_time_pct unacked defects spurious",
         make_cases(
             *(f"slow leader_{fault} --bursts 5" for fault in LEADER_FAULTS),
             *(f"lan leader_{fault} --bursts 5" for fault in LEADER_FAULTS),
@@ -156,15 +156,14 @@ def make_commit_table(names: list[str]) -> Table:
     programs = {}
     for name in names:
         program = Path(name) / "build/release/cuelock"
-        programs[Path(name).name[:7]] = (
+        programs[Path(name).name[:7] + " "] = (
             program.resolve() if program.exists() else build_commit(resolve_commit(name))
         )
-    programs["this"] = PROGRAM
-    cases = [
-        Case(command, program=program, label_prefix=f"{name} ")
-        for command in COMMIT_COMMANDS
-        for name, program in programs.items()
-    ]
+    cases = []
+    for command in COMMIT_COMMANDS:
+        cases += [Case(command, program=path, label_prefix=name) for name, path in programs.items()]
+        # Earlier releases have one sink.
+        cases += make_cases(f"{command} --sinks 1", command)
     return Table(COMMIT_KEYS, cases)
 
 
