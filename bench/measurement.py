@@ -50,8 +50,8 @@ def run_program(
     steal_time, total_time = (end - start for start, end in zip(start_times, read_core_times()))
     print(*arguments, "\n" + process.stderr + process.stdout, file=sys.stderr, flush=True)
     if not process.stdout:
-        name = Path(str(command[0])).name
-        raise RunError(f"{name} exited with status {process.returncode} and printed no figures")
+        log_end = " ".join(process.stderr.split())[-400:]
+        raise RunError(f"exit status {process.returncode} and no figures, after: {log_end}")
     figures = json.loads(process.stdout)
     figures["steal_pct"] = round(100 * steal_time / max(total_time, 1), 1)
     if lateness := re.search(r" late_p99_us=(\d+)", process.stderr):
