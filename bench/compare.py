@@ -185,6 +185,9 @@ def main() -> int:
             rows.extend(compare(name))
         except RunError as error:
             errors.append(f"{name} is invalid: {error}")
+        except KeyboardInterrupt:
+            errors.append(f"{name} was interrupted")
+            break
     print(*format_table(rows), *comparison.format_notes(), *errors, sep="\n")
     return 1 if errors else 0
 

@@ -49,6 +49,12 @@ class Table:
     cases: list[Case]
     run_count: int = 3
 
+    def run_cases(self) -> None:
+        for _ in range(self.run_count):
+            seed = random.getrandbits(31)
+            for case in self.cases:
+                case.add_run(seed)
+
 
 def format_value(figures: Figures, key: str) -> str:
     """`key` may be a sum, such as sink_in+sink_out."""
@@ -187,7 +193,7 @@ def format_phases(run: Run) -> Iterator[str]:
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="scripts/figures", description=__doc__)
-    help_text = f"any of {', '.join(SECTIONS)} (default: all, about 20 minutes)"
+    help_text = f"any of {', '.join(SECTIONS)} (default: all, about 17 minutes)"
     parser.add_argument("sections", metavar="SECTION", nargs="*", help=help_text)
     parser.add_argument(
         "--against",
@@ -213,10 +219,11 @@ def main() -> int:
             table = make_commit_table(arguments.against or baseline)
         else:
             table = TABLES[name]
-        for _ in range(table.run_count):
-            seed = random.getrandbits(31)
-            for case in table.cases:
-                case.add_run(seed)
+        try:
+            table.run_cases()
+        except KeyboardInterrupt:
+            print(*lines, *format_markdown(table), "Interrupted", sep="\n")
+            return 1
         is_phase_table = name in PHASE_COMMANDS
         lines += format_phases(table.cases[0].runs[0]) if is_phase_table else format_markdown(table)
         lines.append("")

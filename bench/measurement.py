@@ -35,7 +35,7 @@ def read_core_times() -> tuple[int, int]:
     labels = {f"cpu{core}" for core in os.sched_getaffinity(0)}
     lines = map(str.split, Path("/proc/stat").read_text().splitlines())
     times = [list(map(int, fields[1:9])) for fields in lines if fields[0] in labels]
-    return sum(core_times[-1] for core_times in times), sum(map(sum, times))
+    return sum(row[-1] for row in times), sum(sum(row) for row in times)
 
 
 def run_program(

@@ -67,6 +67,8 @@ func buildOperation(prefix string, item request) clientv3.Op {
 	return clientv3.OpTxn(nil, puts, nil)
 }
 
+// sendWithRetry doubles attemptTimeout after each failure. A constant one lets the retries of a
+// backlog overload the cluster indefinitely.
 func sendWithRetry(client *clientv3.Client, operation clientv3.Op, attemptTimeout time.Duration) {
 	deadline := readMonotonicClock() + operationTimeout
 	for retryCount := 0; ; retryCount++ {
@@ -78,6 +80,9 @@ func sendWithRetry(client *clientv3.Client, operation clientv3.Op, attemptTimeou
 		}
 		if readMonotonicClock() > deadline {
 			log.Fatalf("write failed after %d retries: %v", retryCount, err)
+		}
+		if ctx.Err() == context.DeadlineExceeded {
+			attemptTimeout *= 2
 		}
 		time.Sleep(2 * time.Millisecond)
 	}
