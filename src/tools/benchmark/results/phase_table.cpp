@@ -177,7 +177,8 @@ class PhaseTable {
                     round_trip, sync_time, "Phase, ms", "p50", "p99", "max", "limit", "samples");
     for (const auto* phase :
          {&stamped_, &committed_, &held_by_half_, &held_by_most_, &held_by_last_, &held_by_sinks_,
-          &proposed_, &released_, &released_by_sinks_, &released_to_players_, &adopted_, &decided_, &acknowledged_}) {
+          &proposed_, &released_, &released_by_sinks_, &released_to_players_, &adopted_, &decided_,
+          &acknowledged_}) {
       if (phase->delays.empty()) continue;
       const auto [p50, p99, max] = compute_percentiles(phase->delays);
       text += fmt::format("{:<18}{:7.1f}{:7.1f}{:7.1f}{:7.1f}{:8}\n", phase->name,
