@@ -142,6 +142,16 @@ TABLES = {
         ],
         run_count=1,
     ),
+    "media": Table(
+        "on_time_pct defects elections",
+        [
+            Case(
+                "loopback media_recovery --media-bytes 4000000000 --bursts 24",
+                "p99_ratio default_pass_s unthrottled_ratio repaired_chunks max_blank_ticks",
+            )
+        ],
+        run_count=1,
+    ),
 }
 # Every release has these scenarios and figures.
 COMMIT_KEYS = "on_time_pct ack_p50_ms ack_p99_ms unacked defects"
