@@ -35,6 +35,8 @@ struct FeedUpdate {
   std::optional<ShowTime> sent_at;
   /// The sink has no time for reports before their hold deadline.
   bool defers_holds = false;
+  /// Only this sink of the pair needs the hold before the next record.
+  std::optional<NodeId> hold_sink;
 };
 
 struct FetchRequest {

@@ -46,6 +46,10 @@ struct ReleaseRequest {
 
   /// The ids that the leader's requests may address. 0 until the rig has been changed.
   std::size_t required_surface_count = 0;
+  /// A lower bound for SinkLoad::cutoff_advance.
+  Duration min_cutoff_advance{};
+  /// Cutoffs are missed so often that the leader stamps one batch per tick.
+  bool is_paced = false;
 
   bool operator==(const ReleaseRequest&) const = default;
 };

@@ -17,6 +17,7 @@ constexpr Duration kMaxExclusionDelay = 150ms;
 constexpr Duration kMaxAdmissionDelay = 50ms;
 /// A busy sink reports sooner.
 constexpr Duration kMinFailureDuration = 40ms;
+constexpr int kMaxPacedMissCount = 2;
 
 }  // namespace
 
@@ -47,6 +48,13 @@ void ReleaseCoordinator::observe_release(LogIndex index) {
   if (index <= release_index_) return;
   release_index_ = index;
   miss_count_ = 0;
+}
+
+void ReleaseCoordinator::count_miss() {
+  context_.record_event("cutoff_missed");
+  ++miss_count_;
+  // Later misses in a row denote an outage, and have their own backoff.
+  if (miss_count_ <= kMaxPacedMissCount) pacer_.observe_miss();
 }
 
 void ReleaseCoordinator::receive_member_report(const ReleaseReport& report) {
@@ -128,6 +136,8 @@ void ReleaseCoordinator::poll(LogIndex commit_index, VoterSet healthy_voters,
   request_.out_of_service = state.out_of_service;
   request_.healthy_voters = healthy_voters;
   request_.required_surface_count = required_surface_count_;
+  request_.min_cutoff_advance = pacer_.get_cutoff_advance();
+  request_.is_paced = pacer_.get_budget().has_value();
   if (is_clock_behind_log()) request_.logged_frame = state.minimum_frame;
   send_requests(evidence);
 }
@@ -196,8 +206,7 @@ bool ReleaseCoordinator::is_round_change_due(const RoundInputs& inputs) {
              context_.check_deadline(
                  std::min(round_change_time_ + kMaxExclusionDelay, find_next_cutoff(inputs)));
     case RoundChange::kClosed:
-      context_.record_event("cutoff_missed");
-      ++miss_count_;
+      count_miss();
       break;
     case RoundChange::kRequired:
       break;
@@ -383,8 +392,7 @@ void ReleaseCoordinator::check_unreleased_requests() {
   const auto report_delay =
       std::max(kMinReportDelay, context_.round_trip) * (context_.rig.has_sink_pairs() ? 2 : 1);
   if (context_.check_deadline(cutoff + report_delay)) {
-    context_.record_event("cutoff_missed");
-    ++miss_count_;
+    count_miss();
     start_round();
   }
 }

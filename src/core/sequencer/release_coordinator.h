@@ -4,6 +4,7 @@
 
 #include "clock/clock_follower.h"
 #include "consensus/voter_store.h"
+#include "sequencer/release_pacer.h"
 #include "sequencer/round_planner.h"
 #include "sequencer/sink_link.h"
 #include "sequencer/stamping.h"
@@ -37,6 +38,7 @@ class ReleaseCoordinator {
   [[nodiscard]] LogIndex get_release_index() const { return release_index_; }
   [[nodiscard]] const SurfaceSet& get_dark_surfaces() const { return dark_surfaces_; }
   [[nodiscard]] const SinkLoad& get_sink_load() const { return sink_load_; }
+  [[nodiscard]] std::optional<Duration> get_release_budget() const { return pacer_.get_budget(); }
 
  private:
   [[nodiscard]] bool is_round_open() const { return request_.reschedule_index != LogIndex(); }
@@ -60,6 +62,7 @@ class ReleaseCoordinator {
                                                const RoundInputs& inputs) const;
 
   void start_round();
+  void count_miss();
   /// The highest index that the predecessors of a sink without a marker may have released.
   [[nodiscard]] LogIndex find_release_limit(const ReleaseReport& report) const;
   void open_sole_round(const ReleaseReport& report);
@@ -75,6 +78,7 @@ class ReleaseCoordinator {
   std::function<StampInputs()> get_stamp_inputs_;
   std::vector<SinkLink> links_;  ///< By sink index.
   SinkReportTable reports_{context_};
+  ReleasePacer pacer_{context_};
   /// The state of the current round, in the form in which the sink receives it.
   ReleaseRequest request_;
   std::size_t required_surface_count_ =

@@ -22,6 +22,10 @@ constexpr Duration kMaxFullBatchReleaseWait = 250ms;
 constexpr std::size_t kMinArrayCount = 100;
 constexpr Duration kBurstGap = 300us;
 constexpr Duration kMaxBurstWait = 1ms;
+/// A paced batch that is stamped this much later still gets its frame.
+constexpr Duration kWakeMargin = 500us;
+/// After this long without a batch, a request does not wait for a paced one.
+constexpr int kIdleTickCount = 2;
 
 /// Every sink adds messages to a batch, and pushes to its players only about once per tick.
 std::int64_t get_gap_factor(const Rig& rig) {
@@ -55,7 +59,8 @@ void RequestBatcher::add_requests(ForwardedRequests requests, std::size_t undeci
   queued_requests_.push_back(std::move(requests));
 }
 
-bool RequestBatcher::is_batch_due(LogIndex release_index, const ClockEstimator& clock) {
+bool RequestBatcher::is_batch_due(LogIndex release_index, const ClockEstimator& clock,
+                                  std::optional<Duration> cutoff_budget) {
   if (queued_requests_.empty()) return false;
   // The wait for a release is bounded, because the request that unblocks it may be in the queue.
   const auto [index, deadline] = full_batches_.front();
@@ -67,6 +72,11 @@ bool RequestBatcher::is_batch_due(LogIndex release_index, const ClockEstimator& 
   const auto& frame_rate = context_.rig.frame_rate;
   const auto frame = frame_rate.get_frame_at(clock.to_show_time(context_.now));
   const auto frame_start = clock.to_local_time(frame_rate.get_frame_start(frame));
+  if (cutoff_budget && is_paced_batch_due(clock, *cutoff_budget)) return true;
+  // A burst needs more time than a stream, and a single cue causes no queue.
+  if (cutoff_budget && queued_count_ < kMinArrayCount && due_count_ == 0 &&
+      first_queued_time_ < last_batch_time_ + (kIdleTickCount * frame_rate.get_period()))
+    return false;
   const auto round_trip = get_round_trip();
   const bool is_forwarded = is_previous_frame_forwarded(clock);
   const auto is_earlier = [&](const ForwardedRequests& requests) {
@@ -109,6 +119,29 @@ bool RequestBatcher::is_previous_frame_stamped(const ClockEstimator& clock) {
           std::ranges::none_of(queued_requests_, [&](const ForwardedRequests& requests) {
             return requests.received_frame < frame;
           }));
+}
+
+bool RequestBatcher::is_paced_batch_due(const ClockEstimator& clock, Duration cutoff_budget) {
+  const auto& rig = context_.rig;
+  const auto oldest_frame =
+      std::ranges::min_element(queued_requests_, {}, &ForwardedRequests::received_frame)
+          ->received_frame;
+  const auto now = clock.to_show_time(context_.now);
+  // The limit keeps a voter with a wrong clock from delaying its own requests.
+  const auto requested_frame =
+      std::min(oldest_frame, rig.frame_rate.get_frame_at(now)) + rig.lead_frames;
+  const auto frame = std::max(rig.get_first_open_frame(now + cutoff_budget), requested_frame);
+  // By the second time, the other voters have forwarded their requests for `frame`.
+  const auto due_time =
+      std::min(rig.get_cutoff(frame) - cutoff_budget - kWakeMargin,
+               rig.frame_rate.get_frame_start(frame - rig.lead_frames + 1) + get_round_trip());
+  if (!context_.check_deadline(clock.to_local_time(due_time))) return false;
+  const auto later =
+      std::ranges::stable_partition(queued_requests_, [&](const ForwardedRequests& requests) {
+        return requests.received_frame <= std::max(oldest_frame, frame - rig.lead_frames);
+      });
+  due_count_ = queued_requests_.size() - later.size();
+  return true;
 }
 
 bool RequestBatcher::is_gap_over() {

@@ -19,7 +19,9 @@ class RequestBatcher {
   /// For requests that were taken before their predecessors.
   void requeue_requests(ForwardedRequests requests);
   void clear() { queued_requests_.clear(); }
-  [[nodiscard]] bool is_batch_due(LogIndex release_index, const ClockEstimator& clock);
+  /// With a `cutoff_budget`, a stream has one batch per frame, that long before its cutoff.
+  [[nodiscard]] bool is_batch_due(LogIndex release_index, const ClockEstimator& clock,
+                                  std::optional<Duration> cutoff_budget);
   /// Passes each message of the batch to `stamp`, which returns the number of its actions.
   void take_batch(const std::function<std::size_t(const ForwardedRequests&)>& stamp);
 
@@ -34,6 +36,7 @@ class RequestBatcher {
   [[nodiscard]] Duration get_round_trip() const;
   /// Whether the other voters have had the time to forward the requests of the previous frame.
   [[nodiscard]] bool is_previous_frame_forwarded(const ClockEstimator& clock);
+  [[nodiscard]] bool is_paced_batch_due(const ClockEstimator& clock, Duration cutoff_budget);
   [[nodiscard]] bool is_gap_over();
 
   NodeContext& context_;

@@ -124,15 +124,20 @@ void Sequencer::poll(LogIndex commit_index, VoterSet healthy_voters,
   observe_health(healthy_voters);
   outage_starts_ = outage_starts;
   if (!is_accepting() && !is_starting()) batcher_.clear();
-  if (is_accepting() &&
-      batcher_.is_batch_due(coordinator_.get_release_index(), *clock_.get_estimate())) {
-    const auto inputs = get_stamp_inputs();
-    batcher_.take_batch([&](const auto& requests) { return stamp_requests(requests, inputs); });
-  }
+  if (is_accepting()) stamp_due_batch();
   if (is_accepting() && !takeover_queue_.empty() &&
       batcher_.is_previous_frame_stamped(*clock_.get_estimate()))
     takeover_queue_.poll(get_stamp_inputs());
   coordinator_.poll(commit_index, healthy_voters, sink_evidence);
+}
+
+void Sequencer::stamp_due_batch() {
+  auto budget = coordinator_.get_release_budget();
+  if (budget) budget = get_cutoff_budget(context_.rig, coordinator_.get_sink_load(), *budget);
+  if (!batcher_.is_batch_due(coordinator_.get_release_index(), *clock_.get_estimate(), budget))
+    return;
+  const auto inputs = get_stamp_inputs();
+  batcher_.take_batch([&](const auto& requests) { return stamp_requests(requests, inputs); });
 }
 
 void Sequencer::observe_health(VoterSet healthy_voters) {
@@ -158,7 +163,8 @@ StampInputs Sequencer::get_stamp_inputs() const {
           voter_failure_time_ ? clock_.get_frame_at(*voter_failure_time_).value_or(ShowFrame())
                               : ShowFrame(),
           std::move(outage_frames),
-          coordinator_.get_sink_load()};
+          coordinator_.get_sink_load(),
+          coordinator_.get_release_budget().value_or(Duration())};
 }
 
 }  // namespace cuelock

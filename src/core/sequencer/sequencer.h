@@ -39,6 +39,7 @@ class Sequencer {
 
  private:
   [[nodiscard]] StampInputs get_stamp_inputs() const;
+  void stamp_due_batch();
   void observe_health(VoterSet healthy_voters);
   /// Returns the number of actions in the plain cues that it has decoded.
   std::size_t stamp_requests(const ForwardedRequests& requests, const StampInputs& inputs);

@@ -254,11 +254,8 @@ std::optional<Refusal> stamp_command(const RigChange& /*change*/, StampedRequest
 }
 
 ShowFrame get_first_releasable_frame(const StampInputs& inputs) {
-  const auto [cutoff_advance, is_congested] = inputs.sink_load;
-  // The holds are as slow as the announcement. At a congested sink they come with the records.
-  auto budget = kMinReleaseBudget + (2 * cutoff_advance);
-  if (is_congested) budget += inputs.rig.frame_rate.get_period();
-  return inputs.rig.get_first_open_frame(inputs.now + budget);
+  return inputs.rig.get_first_open_frame(
+      inputs.now + get_cutoff_budget(inputs.rig, inputs.sink_load, inputs.release_budget));
 }
 
 void assign_frames(StampedRequest& stamped, ShowFrame received_frame, const StampInputs& inputs) {
@@ -403,6 +400,13 @@ StampedRequest stamp_anchors(std::vector<ResolvedOperation> anchors, ShowFrame r
                          .request_scope = inputs.state_machine.get_state().get_request_scope()};
   assign_frames(stamped, received_frame, inputs);
   return stamped;
+}
+
+Duration get_cutoff_budget(const Rig& rig, const SinkLoad& load, Duration release_budget) {
+  // The holds are as slow as the announcement. At a congested sink they come with the records.
+  auto budget = kMinReleaseBudget + (2 * load.cutoff_advance);
+  if (load.is_congested) budget += rig.frame_rate.get_period();
+  return std::max(budget, release_budget + load.cutoff_advance);
 }
 
 Reschedule make_reschedule(LogIndex release_index, int miss_count, const StampInputs& inputs) {

@@ -21,6 +21,8 @@ struct StampInputs {
   /// The start of each recent period in which the cluster refused requests.
   std::vector<ShowFrame> outage_frames;
   SinkLoad sink_load;
+  /// See ReleasePacer.
+  Duration release_budget{};
   /// A cache for one batch of requests.
   mutable ScheduleForecast forecast{state_machine};
 };
@@ -37,6 +39,10 @@ struct StampInputs {
 /// Anchors address no surface and may be deferred without limit, so they are never refused.
 [[nodiscard]] StampedRequest stamp_anchors(std::vector<ResolvedOperation> anchors,
                                            ShowFrame received_frame, const StampInputs& inputs);
+
+/// The least time from a stamp to the cutoff of its frame.
+[[nodiscard]] Duration get_cutoff_budget(const Rig& rig, const SinkLoad& load,
+                                         Duration release_budget);
 
 /// Gives the requests above `release_index` another frame. `miss_count` is the number of
 /// consecutive missed cutoffs.

@@ -72,7 +72,8 @@ CUELOCK_SCHEMA(SinkObservation, silent_sinks, sent_at)
 CUELOCK_SCHEMA(Round, term, counter)
 CUELOCK_SCHEMA(ReleaseRequest, leader, round, sink_incarnation, reschedule_index, limit,
                decided_index, out_of_service, healthy_voters, sequence, logged_frame, sink_index,
-               sink_round, sealed_round, dark_surfaces, required_surface_count)
+               sink_round, sealed_round, dark_surfaces, required_surface_count, min_cutoff_advance,
+               is_paced)
 CUELOCK_SCHEMA(SinkLoad, cutoff_advance, is_congested)
 CUELOCK_SCHEMA(ReleaseReport, round, sink_incarnation, clock_era, presenting, release, outcome,
                dark_surfaces, is_release_unknown, sequence, presented_time, presented_release,
@@ -88,7 +89,7 @@ CUELOCK_SCHEMA(SinkCommandReply, sender, sequence, refusal, round, member_id)
 CUELOCK_SCHEMA(RegisterUpdate, writes, round, is_merged, is_query)
 // The entries come first, so that retransmissions share a prefix; see FragmentAssembler.
 CUELOCK_SCHEMA(FeedUpdate, slice, projection, target, release, continued, report_request, sent_at,
-               defers_holds)
+               defers_holds, hold_sink)
 CUELOCK_SCHEMA(FetchRequest, positions, recovery_forced)
 CUELOCK_SCHEMA(FrameRecord, show_frame, epoch, cue_sequence, history_hash, content_hash,
                is_sink_silent)
