@@ -84,7 +84,10 @@ void Player::handle_update(const Origin& origin, const FeedUpdate& update) {
     link->update_times = {*update.sent_at, origin.arrival};
     pacer_.set_holds_deferred(update.defers_holds);
   }
-  if (pacer_.awaits_hold(update.report_request)) is_hold_awaited_ = true;
+  if (pacer_.awaits_hold(update.report_request)) {
+    is_hold_awaited_ = true;
+    hold_sink_ = update.hold_sink;
+  }
   if (update.report_request == ReportRequest::kImmediate) next_report_time_ = context_.now;
 }
 
@@ -190,7 +193,8 @@ void Player::report_progress(PlayerReport report, const ClockEstimator& clock) {
   if (has_record || is_requested || is_hold_due || replaces_record) {
     if (is_hold_due) pacer_.observe_report();
     const bool is_urgent = is_requested || (is_hold_awaited_ && has_new_hold);
-    send_reports(report, clock, is_urgent ? Delivery::kUrgent : Delivery::kDeferred);
+    send_reports(report, clock, is_urgent ? Delivery::kUrgent : Delivery::kDeferred,
+                 has_record || replaces_record || !record_ ? std::nullopt : hold_sink_);
     sent_report_ = report;
     next_report_time_ = record_ ? kDistantFuture : context_.now + kStartupReportInterval;
     context_.wake_at(next_report_time_);
@@ -198,9 +202,11 @@ void Player::report_progress(PlayerReport report, const ClockEstimator& clock) {
   if (fully_held && sent_report_.held == report.held) is_hold_awaited_ = false;
 }
 
-void Player::send_reports(PlayerReport report, const ClockEstimator& clock, Delivery delivery) {
+void Player::send_reports(PlayerReport report, const ClockEstimator& clock, Delivery delivery,
+                          std::optional<NodeId> receiver) {
   report.round_trip = context_.round_trip;
   for (auto& link : links_) {
+    if (link.sink != receiver.value_or(link.sink)) continue;
     report.record = std::exchange(link.due_record, std::nullopt);
     report.echo.reset();
     if (const auto times = std::exchange(link.update_times, std::nullopt))

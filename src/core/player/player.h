@@ -43,7 +43,9 @@ class Player final : public Node {
 
   /// Null unless `node` is one of this surface's sinks.
   [[nodiscard]] SinkLink* find_link(NodeId node);
-  void send_reports(PlayerReport report, const ClockEstimator& clock, Delivery delivery);
+  /// To both sinks, unless `receiver` is set.
+  void send_reports(PlayerReport report, const ClockEstimator& clock, Delivery delivery,
+                    std::optional<NodeId> receiver);
   void handle_update(const Origin& origin, const FeedUpdate& update);
   void validate_release();
   void adopt_release(LogPosition release);
@@ -92,6 +94,8 @@ class Player final : public Node {
   ReportPacer pacer_{context_};
   /// From an update that asks for a report until a report has held the whole log.
   bool is_hold_awaited_ = true;
+  /// As in the last such update.
+  std::optional<NodeId> hold_sink_;
   LocalTime next_report_time_ = kDistantPast;
 };
 

@@ -1,7 +1,6 @@
 #include "sink/feed_forwarder.h"
 
 #include "model/hold_rule.h"
-#include "sink/release_publisher.h"
 
 namespace cuelock {
 namespace {
@@ -11,6 +10,14 @@ constexpr std::int64_t kBurstTickCount = 2;
 /// For the rest of a batch, which would need another push and another hold of every player.
 constexpr Duration kMaxBatchWait = 2ms;
 constexpr Duration kMinPushLead = 2ms;
+/// The gap after a push, in percent of the host's time for it and its holds, if the next one is due
+/// and otherwise. The records and announcements of the same tick need the rest.
+constexpr std::int64_t kDueGapPercent = 150;
+constexpr std::int64_t kEarlyGapPercent = 400;
+/// Of a tick, so that a push per tick never waits.
+constexpr std::int64_t kMaxGapPercent = 70;
+/// Both players answer a push if that takes at most this share of a tick.
+constexpr std::int64_t kMaxPushPercent = 20;
 
 }  // namespace
 
@@ -20,12 +27,13 @@ FeedForwarder::FeedForwarder(NodeContext& context, SinkLog& log, const Reference
       log_(log),
       clock_(clock),
       load_(load),
+      statuses_(surfaces),
       surfaces_(context.rig.get_pair_surfaces(context.rig.get_pair(context.id))),
       sink_feed_(context, log.entries),
       player_feed_(context, log.entries, surfaces, count_budget_surfaces(context.rig),
                    kBurstTickCount * count_budget_surfaces(context.rig)) {}
 
-void FeedForwarder::forward_entries(std::optional<std::size_t> side) {
+void FeedForwarder::forward_entries(const PairShare& share, LogPosition announced_release) {
   const auto& entries = log_.entries;
   const auto release = log_.store.get_release();
   // A sink that is catching up has nothing new. The others fetch whatever it skips.
@@ -39,6 +47,7 @@ void FeedForwarder::forward_entries(std::optional<std::size_t> side) {
   };
   sink_feed_.set_position(validate(sink_feed_.get_position()));
   player_feed_.set_position(validate(player_feed_.get_position()));
+  player_feed_.observe_announcement(announced_release);
   log_.feed.get_fetcher().set_gap_tolerated(
       !is_fed_by_leader(context_.rig, context_.sink_round, context_.id));
   const bool is_receiving = log_.feed.get_fetcher().is_behind();
@@ -47,23 +56,55 @@ void FeedForwarder::forward_entries(std::optional<std::size_t> side) {
   if (!player_feed_.has_new_entries() ||
       (is_receiving && !context_.check_deadline(batch_start_ + kMaxBatchWait)))
     return;
-  // Where packets are slow, an earlier push and its holds would leave no reserve.
-  if (!load_.is_budget_sustainable() &&
-      !context_.check_deadline(
-          std::min(find_due_time(), push_time_ + context_.rig.frame_rate.get_period())))
+  push_entries(share);
+}
+
+void FeedForwarder::push_entries(const PairShare& share) {
+  const auto& rig = context_.rig;
+  const auto get_gap_end = [&](std::int64_t percent) {
+    return push_time_ +
+           std::min(push_duration_ * percent, rig.frame_rate.get_period() * kMaxGapPercent) / 100;
+  };
+  const auto due_time = find_due_time();
+  if (!context_.check_deadline(
+          std::clamp(due_time, get_gap_end(kDueGapPercent), get_gap_end(kEarlyGapPercent))))
     return;
-  const auto position = player_feed_.get_position();
   std::vector<NodeId> players;
   surfaces_.visit_members([&](SurfaceId surface) {
     for (std::size_t index = 0; index < kSlotCount; ++index) {
-      const auto player = context_.rig.get_player(surface, index);
-      if (!side || side == find_serving_side(context_.rig, player)) players.push_back(player);
+      const auto player = rig.get_player(surface, index);
+      if (!share.side || share.side == find_serving_side(rig, player)) players.push_back(player);
     }
   });
-  player_feed_.publish_entries(std::move(players), release, find_due_time());
-  if (player_feed_.get_position() == position) return;
+  player_feed_.set_hold_request(make_hold_request(share));
+  const auto previous_count = std::ssize(context_.outbox);
+  const auto datagram_count =
+      player_feed_.publish_entries(std::move(players), log_.store.get_release(), due_time);
+  if (datagram_count == 0) return;
+  // The holds that answer the partner's push arrive here too.
+  const auto hold_count = (std::ssize(context_.outbox) - previous_count) * (share.side ? 2 : 1);
+  push_duration_ = load_.get_packet_cost() * (datagram_count + hold_count);
   batch_start_ = kDistantFuture;
   push_time_ = context_.now;
+}
+
+HoldRequest FeedForwarder::make_hold_request(const PairShare& share) const {
+  if (!load_.is_constrained()) return {};
+  const auto& rig = context_.rig;
+  HoldRequest request{.other_request = ReportRequest::kNone, .sink = share.hold_sink};
+  if (!share.side) return request;
+  // A push, and two holds of which the first counts. Among many players, one is usually stalled.
+  if (load_.get_packet_cost() * 3 * count_sink_surfaces(rig) <=
+      rig.frame_rate.get_period() * kMaxPushPercent / 100)
+    request.other_request = ReportRequest::kHold;
+  // Each sink has its own player on air, but both see the same good records.
+  const auto side = share.hold_sink ? rig.get_sink_index(*share.hold_sink) % kSlotCount : 0;
+  request.is_responder = [this, side](NodeId player) {
+    const auto& status = statuses_[context_.rig.get_surface(player).value];
+    return status.standby ? find_serving_side(context_.rig, player) == side
+                          : status.is_responder(player);
+  };
+  return request;
 }
 
 LocalTime FeedForwarder::find_due_time() const {
@@ -74,7 +115,9 @@ LocalTime FeedForwarder::find_due_time() const {
     if (request.stamp_index > pushed_index)
       frame = std::min(request.key.frame, frame.value_or(request.key.frame));
   }
-  if (!frame) return kDistantFuture;
+  // After a missed cutoff, the next release needs a Reschedule and new holds.
+  if (!frame || *frame < context_.rig.get_first_open_frame(clock_.to_show_time(context_.now)))
+    return kDistantFuture;
   return clock_.to_local_time(get_hold_deadline(context_.rig, *frame)) -
          std::max(context_.round_trip, kMinPushLead);
 }

@@ -27,6 +27,10 @@ constexpr std::int64_t kMaxUtilizationPercent = 70;
 constexpr std::int64_t kNecessaryMessageCount = 5;
 constexpr std::int64_t kCongestionPercent = 75;
 constexpr Duration kCongestionDuration = 50ms;
+constexpr Duration kMaxLanRoundTrip = 1ms;
+constexpr Duration kConstraintDuration = 10s;
+/// That of virtual machines whose network is a tunnel in user space.
+constexpr Duration kMinConstrainedCost = 40us;
 
 Duration find_median(auto elements, auto projection) {
   const auto median = elements.begin() + ((std::ssize(elements) - 1) / 2);
@@ -77,15 +81,18 @@ void LoadMonitor::close_tick() {
   deliveries_.clear();
   if (measurements_.size() > kMeasurementCount) measurements_.pop_front();
   cue_tick_count_ = std::exchange(has_released_cue_, false) ? cue_tick_count_ + 1 : 0;
+  load_.cutoff_advance = min_cutoff_advance_;
   if (measurements_.size() < kMinMeasurementCount) return;
 
   const auto delivery_time = find_median(measurements_, &Measurement::delivery_time);
   const auto advance =
       std::clamp(delivery_time - Rig::kReleaseGuard, Duration(), kMaxCutoffAdvance);
-  load_.cutoff_advance = advance / kCutoffAdvanceStep * kCutoffAdvanceStep;
+  load_.cutoff_advance =
+      std::max(min_cutoff_advance_, advance / kCutoffAdvanceStep * kCutoffAdvanceStep);
 
   // A host that can sustain the budget absorbs the peak of one tick.
   const auto cost = find_median(measurements_, &Measurement::packet_cost);
+  packet_cost_ = context_.now < constraint_end_ ? std::max(cost, kMinConstrainedCost) : cost;
   const auto exceeds_share = [&](Duration time_per_tick, std::int64_t percent) {
     return time_per_tick > context_.rig.frame_rate.get_period() * percent / 100;
   };
@@ -99,6 +106,14 @@ void LoadMonitor::close_tick() {
   load_.is_congested = context_.now < congestion_end_;
 }
 
+void LoadMonitor::observe_pacing() {
+  if (context_.round_trip > kMaxLanRoundTrip) constraint_end_ = context_.now + kConstraintDuration;
+}
+
+bool LoadMonitor::is_constrained() const {
+  return !is_budget_sustainable_ || context_.now < constraint_end_;
+}
+
 bool LoadMonitor::start_measurement() {
   if (count_sink_surfaces(context_.rig) * 2 < kMinFanOutCount ||
       context_.now < next_measurement_time_)
@@ -108,7 +123,7 @@ bool LoadMonitor::start_measurement() {
 }
 
 LocalTime LoadMonitor::get_ready_time(std::int64_t message_count) const {
-  return !is_budget_sustainable_ ? kDistantFuture : limiter_.get_ready_time(message_count);
+  return is_constrained() ? kDistantFuture : limiter_.get_ready_time(message_count);
 }
 
 }  // namespace cuelock

@@ -21,6 +21,9 @@ class LoadMonitor {
   void observe_update(NodeId player, ShowTime sent_at);
   void observe_report(NodeId player, const PlayerReport& report);
   void observe_released_cue() { has_released_cue_ = true; }
+  /// Called while the leader paces its batches.
+  void observe_pacing();
+  void set_min_cutoff_advance(Duration advance) { min_cutoff_advance_ = advance; }
   void close_tick();
   /// True if no recent cue has yielded a measurement. The caller then sends every player an update.
   [[nodiscard]] bool start_measurement();
@@ -29,6 +32,10 @@ class LoadMonitor {
   [[nodiscard]] LocalTime get_ready_time(std::int64_t message_count) const;
   /// False if packets are so slow that only the necessary messages may be sent.
   [[nodiscard]] bool is_budget_sustainable() const { return is_budget_sustainable_; }
+  /// Also true for a while after the leader has paced on a slow network. A fan-out does not
+  /// measure every queue, such as that of received packets.
+  [[nodiscard]] bool is_constrained() const;
+  [[nodiscard]] Duration get_packet_cost() const { return packet_cost_; }
   [[nodiscard]] const SinkLoad& get_load() const { return load_; }
 
  private:
@@ -57,6 +64,9 @@ class LoadMonitor {
   /// The consecutive ticks in which a cue was released.
   std::int64_t cue_tick_count_ = 0;
   bool is_budget_sustainable_ = true;
+  Duration packet_cost_{};
+  Duration min_cutoff_advance_{};
+  LocalTime constraint_end_ = kDistantPast;
   LocalTime congestion_end_ = kDistantPast;
   SinkLoad load_;
 };

@@ -127,8 +127,7 @@ SurfaceSet Presenter::present_tick(Duration lateness, const SurfaceSet& out_of_s
   const auto release = log_.store.get_release();
   log_.store.write_marker(release, open_tick_);
   auto history = log_.timeline.advance_to(open_tick_).history;
-  const bool is_in_doubt =
-      member_.state.doubts.find_first_frame().value_or(open_tick_ + 1) <= open_tick_;
+  const bool is_in_doubt = is_open_tick_in_doubt();
   if (is_in_doubt) {
     context_.record_event("tick_in_doubt");
     // No record matches, so every surface is blank rather than wrong.
@@ -157,6 +156,10 @@ SurfaceSet Presenter::present_tick(Duration lateness, const SurfaceSet& out_of_s
                          log_.is_paired ? member_.round.epochs.at(pair_) : SinkEpoch(), is_in_doubt,
                          healthy_voters_.to_ulong()});
   return presented;
+}
+
+bool Presenter::is_open_tick_in_doubt() const {
+  return member_.state.doubts.find_first_frame().value_or(open_tick_ + 1) <= open_tick_;
 }
 
 void Presenter::check_executions(const SurfaceSet& presented, const SurfaceSet& out_of_service) {
@@ -230,13 +233,21 @@ PairShare Presenter::get_pair_share() const {
   const auto& round = member_.round;
   const auto index = context_.rig.get_sink_index(context_.id);
   const auto partner = context_.rig.get_sink(index ^ 1U);
-  if (round.find_member(partner) == nullptr) return share;
+  const bool is_constrained = is_fed_by_sinks(context_.rig) && load_.is_constrained();
+  if (round.find_member(partner) == nullptr) {
+    if (is_constrained) share.hold_sink = context_.id;
+    return share;
+  }
   share.side = index % kSlotCount;
   // The witness learns each release first, and the arbiter has other work.
   const auto get_rank = [&](NodeId sink) {
     return std::tuple(sink == round.witness, sink != round.arbiter, sink);
   };
   share.sends_early_updates = get_rank(context_.id) > get_rank(partner);
+  // The messages of all other sinks queue at the two roles. Either member's permit suffices.
+  const auto has_role = [&](NodeId sink) { return sink == round.arbiter || sink == round.witness; };
+  if (is_constrained && has_role(context_.id) != has_role(partner))
+    share.hold_sink = has_role(partner) ? context_.id : partner;
   return share;
 }
 
@@ -244,7 +255,7 @@ void Presenter::update_players(const ReleaseDecision& decision) {
   if (log_.is_paired) {
     auto share = get_pair_share();
     if (is_fed_by_sinks(context_.rig)) {
-      forwarder_.forward_entries(share.side);
+      forwarder_.forward_entries(share, release_publisher_.get_announced_release());
       share.push_time = forwarder_.get_push_time();
     }
     release_publisher_.set_share(share);
@@ -268,18 +279,34 @@ void Presenter::update_players(const ReleaseDecision& decision) {
   if (is_repair_due_ && context_.check_deadline(players_.get_idle_time())) repair_losses();
 }
 
+void Presenter::skip_covered_surfaces(std::vector<bool>& delivered) const {
+  if (!load_.is_constrained()) return;
+  const auto is_covered = [&](NodeId player) {
+    return delivered[player.value] || release_publisher_.is_release_in_flight(player);
+  };
+  surfaces_.visit_members([&](SurfaceId surface) {
+    const auto first = context_.rig.get_player(surface, 0);
+    const auto second = context_.rig.get_player(surface, 1);
+    if (is_covered(first) || is_covered(second))
+      delivered[first.value] = delivered[second.value] = true;
+  });
+}
+
 void Presenter::repair_losses() {
   is_repair_due_ = false;
   const bool is_early = repair_count_ <= kEarlyRepairCount;
   // The cutoff of the open tick has passed, so no release can change its history.
-  const auto delivered =
-      is_presenting()
-          ? switcher_.find_delivered(open_tick_, log_.timeline.advance_to(open_tick_).history)
-          : std::vector<bool>(context_.rig.get_node_count());
+  auto delivered = is_presenting() ? switcher_.find_delivered(
+                                         open_tick_, log_.timeline.advance_to(open_tick_).history)
+                                   : std::vector<bool>(context_.rig.get_node_count());
   // The answers to the last repair may still be in flight.
   if (!is_early && context_.now < repair_time_ + context_.round_trip) return;
+  // The release of the open tick may still rise, and each one makes the players render again.
+  if (is_early && is_open_tick_in_doubt()) return;
+  skip_covered_surfaces(delivered);
   release_publisher_.repair_release(open_tick_, delivered, is_early);
   if (is_early || !is_presenting()) return;
+  skip_covered_surfaces(delivered);
   repair_time_ = context_.now;
   switcher_.request_missing_records(open_tick_, delivered);
 }

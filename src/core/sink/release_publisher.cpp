@@ -18,6 +18,8 @@ constexpr Duration kMinAnnouncementLead = 6ms;
 /// With less time left, an announcement may arrive after the render start. It must then wake the
 /// player, which would otherwise sleep through most of the render window.
 constexpr Duration kMinDeferredLead = 5ms;
+/// A sink in doubt announces what it has after this share of the render window.
+constexpr std::int64_t kMaxDoubtPercent = 45;
 
 /// Beside the pushes and the other sinks, each of which costs an arbiter as much as two surfaces.
 bool has_budget_for_standbys(const Rig& rig) {
@@ -58,8 +60,9 @@ void ReleasePublisher::observe_released_cue(LogPosition release, ShowFrame frame
                                             const SurfaceSet& surfaces) {
   load_.observe_released_cue();
   cue_frame_ = std::min(frame, cue_frame_.value_or(frame));
-  surfaces.visit_members(
-      [&](SurfaceId surface) { addressed_releases_[surface.value] = {release, context_.now}; });
+  surfaces.visit_members([&](SurfaceId surface) {
+    addressed_releases_[surface.value] = {release, context_.now};
+  });
 }
 
 void ReleasePublisher::poll(LogPosition limit, LogPosition release, const ReleaseDecision& decision,
@@ -86,6 +89,10 @@ void ReleasePublisher::announce_release(std::optional<ShowFrame> blocked_frame) 
   const auto cutoff = clock_.to_local_time(rig.get_cutoff(frame) - load_.get_load().cutoff_advance);
   auto due_time = blocked_frame == frame ? cutoff : render_start - lead;
   if (share_.doubt_frame == frame) due_time = cutoff + context_.round_trip;
+  // After the render start, each announcement makes every player render and send a record again.
+  if (share_.doubt_frame && share_.doubt_frame <= frame &&
+      std::max(context_.now, due_time) + (context_.round_trip / 2) > render_start)
+    due_time = render_start + (rig.get_render_window() * kMaxDoubtPercent / 100);
   if (!context_.check_deadline(due_time)) return;
 
   const bool is_urgent =
@@ -192,7 +199,7 @@ LocalTime ReleasePublisher::get_confirmation_request_time(
 LocalTime ReleasePublisher::get_overdue_time(std::optional<ShowFrame> blocked_frame) const {
   // Each record carries a hold, and so does a report at the hold deadline.
   auto time = blocked_time_ + context_.rig.frame_rate.get_period();
-  if (blocked_frame)
+  if (blocked_frame && share_.hold_sink.value_or(context_.id) == context_.id)
     time = std::min(time, clock_.to_local_time(get_hold_deadline(context_.rig, *blocked_frame)));
   return time + context_.round_trip;
 }
@@ -209,6 +216,13 @@ void ReleasePublisher::repair_release(ShowFrame frame, const std::vector<bool>& 
       continue;
     send_update(*process, ReportRequest::kNone, Delivery::kUrgent);
   }
+}
+
+bool ReleasePublisher::is_release_in_flight(NodeId player) const {
+  const auto& link = links_[player.value];
+  const auto* process = players_.find_process(player);
+  return process != nullptr && process->release < tick_release_ && link.release >= tick_release_ &&
+         context_.now < link.send_time + (2 * context_.round_trip);
 }
 
 void ReleasePublisher::probe_players() {
@@ -228,6 +242,7 @@ void ReleasePublisher::send_update(const PlayerTable::Process& process, ReportRe
                                    std::max(update.target, projector->get_last()), release_);
   update.report_request = request;
   update.defers_holds = !load_.is_budget_sustainable() || !has_budget_for_standbys(context_.rig);
+  if (share_.hold_sink) update.hold_sink = context_.id;
   update.sent_at = clock_.to_show_time(context_.now);
   load_.observe_update(process.player, *update.sent_at);
   context_.send_message(process.player, std::move(update), delivery);

@@ -14,6 +14,8 @@ struct PairShare {
   std::optional<std::size_t> side;
   /// It sends the messages from the budget.
   bool sends_early_updates = true;
+  /// The only member that gets the players' holds between their records, if the other has no time.
+  std::optional<NodeId> hold_sink;
   /// The earliest frame for which it awaits a release or a close.
   std::optional<ShowFrame> doubt_frame;
   /// When it last pushed entries to its players, which their holds answer.
@@ -44,12 +46,15 @@ class ReleasePublisher {
   /// `limit` is the position that the players should hold.
   void poll(LogPosition limit, LogPosition release, const ReleaseDecision& decision,
             const SurfaceSet& unconfirmed_surfaces);
+  [[nodiscard]] LogPosition get_announced_release() const { return announced_release_; }
   void set_share(const PairShare& share) { share_ = share; }
   /// Called when the players start to render a frame, and for a later release that changes it.
   void raise_tick_release(LogPosition release) { tick_release_ = release; }
   /// Repeats the release to the players that are not `delivered` and may have rendered `frame`
   /// without it. With `needs_evidence`, only if their record shows that.
   void repair_release(ShowFrame frame, const std::vector<bool>& delivered, bool needs_evidence);
+  /// True if `player` lacks the release of the open tick, but its answer is not due yet.
+  [[nodiscard]] bool is_release_in_flight(NodeId player) const;
   /// Sends every player an update, for the LoadMonitor.
   void probe_players();
 

@@ -133,6 +133,8 @@ void Sink::run_ticks(bool was_running) {
   arbiter_.update_membership(control_.is_merged());
   presenter_.set_healthy_voters(
       arbiter_.get_leader_link().is_leader_reachable() ? request.healthy_voters : VoterSet());
+  load_.set_min_cutoff_advance(request.min_cutoff_advance);
+  if (request.is_paced && arbiter_.get_leader_link().is_leader_reachable()) load_.observe_pacing();
   if (presenter_.close_due_ticks(request.out_of_service) &&
       presenter_.get_surface_statuses() != reported_statuses_)
     next_status_time_ = context_.now;
