@@ -159,10 +159,4 @@ The other build has `get_pair_count() > 3` in `is_fed_by_sinks`. A first set of 
 | Voters | 5, 3, 17 | 77, 76, 73 | 14, 11, 10 | 142, 150, 150 | 50, 46, 52 | 67, 79, 76 | 1, 0, 0 | 91, 96, 92 |
 
 Partly, yes. The voters' feed is clearly more punctual, but had 36 defective ticks against 19, which rank first. The sinks remain the feeders; the blank ticks with the voters' feed are not diagnosed.
-**Either way there are six exclusions a second, even with little steal time.** The busiest sink handled 17,000 to 20,000 packets a second, close to these hosts' limit. I do not know which rule of `SinkMonitor` fired.
-
-## Which rule excludes healthy sinks
-
-The question: which rule of `SinkMonitor` fires on separate machines, and what precedes a blank tick? The simulator's noise is a guess, so only real machines can answer it.
-34 two-core machines at MTU 1500, 48 surfaces, four players per host, and a build that logs every message with its show time.
-The next question is whether one batch per tick removes the storms that this showed. The same size, alternating with the previous build.
+**Either way there are six exclusions a second, even with little steal time.** The busiest sink handled 17,000 to 20,000 packets a second, close to these hosts' limit. It was the rule for lag, and the lag was real; see [paced releases](paced-releases.md).
