@@ -89,7 +89,7 @@ void FeedForwarder::push_entries(const PairShare& share) {
 }
 
 HoldRequest FeedForwarder::make_hold_request(const PairShare& share) const {
-  if (!load_.is_constrained()) return {};
+  if (!load_.is_constrained()) return {.sink = share.hold_sink};
   const auto& rig = context_.rig;
   HoldRequest request{.other_request = ReportRequest::kNone, .sink = share.hold_sink};
   if (!share.side) return request;

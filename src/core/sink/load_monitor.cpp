@@ -107,7 +107,11 @@ void LoadMonitor::close_tick() {
 }
 
 void LoadMonitor::observe_pacing() {
-  if (context_.round_trip > kMaxLanRoundTrip) constraint_end_ = context_.now + kConstraintDuration;
+  if (is_network_slow()) constraint_end_ = context_.now + kConstraintDuration;
+}
+
+bool LoadMonitor::is_network_slow() const {
+  return context_.round_trip > kMaxLanRoundTrip || !is_budget_sustainable_;
 }
 
 bool LoadMonitor::is_constrained() const {

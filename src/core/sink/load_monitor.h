@@ -35,6 +35,7 @@ class LoadMonitor {
   /// Also true for a while after the leader has paced on a slow network. A fan-out does not
   /// measure every queue, such as that of received packets.
   [[nodiscard]] bool is_constrained() const;
+  [[nodiscard]] bool is_network_slow() const;
   [[nodiscard]] Duration get_packet_cost() const { return packet_cost_; }
   [[nodiscard]] const SinkLoad& get_load() const { return load_; }
 

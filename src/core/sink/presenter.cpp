@@ -14,6 +14,8 @@ constexpr Duration kColdWarmUpTimeout = 2s;
 /// lacks the release is evidence of a loss.
 constexpr std::array kRepairPercentages{75, 55, 38, 25, 12};
 constexpr std::size_t kEarlyRepairCount = 2;
+/// More missing records are due to a queue or a late release, not to loss.
+constexpr std::int64_t kMaxLostRecordCount = 8;
 
 }  // namespace
 
@@ -233,9 +235,9 @@ PairShare Presenter::get_pair_share() const {
   const auto& round = member_.round;
   const auto index = context_.rig.get_sink_index(context_.id);
   const auto partner = context_.rig.get_sink(index ^ 1U);
-  const bool is_constrained = is_fed_by_sinks(context_.rig) && load_.is_constrained();
+  const bool has_one_hold_sink = is_fed_by_sinks(context_.rig) && load_.is_network_slow();
   if (round.find_member(partner) == nullptr) {
-    if (is_constrained) share.hold_sink = context_.id;
+    if (has_one_hold_sink) share.hold_sink = context_.id;
     return share;
   }
   share.side = index % kSlotCount;
@@ -246,7 +248,7 @@ PairShare Presenter::get_pair_share() const {
   share.sends_early_updates = get_rank(context_.id) > get_rank(partner);
   // The messages of all other sinks queue at the two roles. Either member's permit suffices.
   const auto has_role = [&](NodeId sink) { return sink == round.arbiter || sink == round.witness; };
-  if (is_constrained && has_role(context_.id) != has_role(partner))
+  if (has_one_hold_sink && has_role(context_.id) != has_role(partner))
     share.hold_sink = has_role(partner) ? context_.id : partner;
   return share;
 }
@@ -280,7 +282,11 @@ void Presenter::update_players(const ReleaseDecision& decision) {
 }
 
 void Presenter::skip_covered_surfaces(std::vector<bool>& delivered) const {
-  if (!load_.is_constrained()) return;
+  const auto missing_count = (std::ssize(surfaces_.to_vector()) * std::int64_t{kSlotCount}) -
+                             std::ranges::count(delivered, true);
+  const bool is_delayed = is_fed_by_sinks(context_.rig) && load_.is_network_slow() &&
+                          missing_count > kMaxLostRecordCount;
+  if (!load_.is_constrained() && !is_delayed) return;
   const auto is_covered = [&](NodeId player) {
     return delivered[player.value] || release_publisher_.is_release_in_flight(player);
   };

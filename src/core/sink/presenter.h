@@ -60,7 +60,7 @@ class Presenter {
   [[nodiscard]] bool is_open_tick_in_doubt() const;
   void check_executions(const SurfaceSet& presented, const SurfaceSet& out_of_service);
   [[nodiscard]] PairShare get_pair_share() const;
-  /// On a constrained host, marks both players of a surface that has or will get one good record.
+  /// Under load, marks both players of a surface that has or will get one good record.
   /// Repairing the other would delay the records of other surfaces.
   void skip_covered_surfaces(std::vector<bool>& delivered) const;
   void repair_losses();
