@@ -17,3 +17,4 @@ Each was seen rarely or only read, and has no test. Confirmed bugs are in the [k
 | A quotation across rows merges cues in a tab-separated sheet whose rows omit their last cells. | Read. |
 | After two power losses and a wall clock step of 1.65 s, a timecode cue runs 3,045 ms early and is not repeated. The manual's limit is 3 s. | Seen once, in `ClockSkipOverTheFrameOfAReleasedStartDoesNotAddToTheLeadOfACue` with that step. Not diagnosed. |
 | With a flapping rack, the simulator exceeds 90 ms or excludes a healthy sink in 1 or 2 of 90 values of `CUELOCK_LOAD_SEED`. | In the one trace that was read, the flapping sink was excluded late. |
+| With [this experiment](../experiments/fewer-relays.patch), `SoleMemberTest.ReplacementKeepsAMuteAndADrain` counts one more unmuted tick on the excluded sink. | Probably a fenced tick between the end of its isolation and its first message. Not traced. |

@@ -26,10 +26,14 @@ bool is_steady(NodeId sink, const RoundInputs& inputs) {
   return !is_suspect(sink, inputs) && !has_sink(inputs.rig, inputs.evidence.unsteady_sinks, sink);
 }
 
-bool is_answering(NodeId sink, const RoundInputs& inputs) {
+bool is_reporting(NodeId sink, const RoundInputs& inputs) {
   const auto& row = inputs.reports.get_row(sink);
-  return inputs.now - row.time < kMaxSinkReportAge && !is_suspect(sink, inputs) &&
+  return inputs.now - row.time < kMaxSinkReportAge &&
          !inputs.hosts.is_replaced(sink, row.report.sink_incarnation);
+}
+
+bool is_answering(NodeId sink, const RoundInputs& inputs) {
+  return is_reporting(sink, inputs) && !is_suspect(sink, inputs);
 }
 
 bool has_current_report(NodeId sink, const RoundInputs& inputs) {
@@ -39,7 +43,11 @@ bool has_current_report(NodeId sink, const RoundInputs& inputs) {
 bool needs_era(const RoundInputs& inputs) {
   if (inputs.previous.era == LogPosition()) return true;
   auto sinks = inputs.rig.list_sinks();
-  std::erase_if(sinks, [&](NodeId sink) { return !is_answering(sink, inputs); });
+  // A sink that returns with the time is suspect for a while, but the others can follow it.
+  std::erase_if(sinks, [&](NodeId sink) {
+    return !is_answering(sink, inputs) &&
+           !(is_reporting(sink, inputs) && get_member_report(sink, inputs).can_hold);
+  });
   return !sinks.empty() && std::ranges::all_of(sinks, [&](NodeId sink) {
     return get_member_report(sink, inputs).needs_era;
   });

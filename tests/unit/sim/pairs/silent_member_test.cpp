@@ -135,6 +135,22 @@ TEST_P(PartitionedColdStartTest, SinksWithoutPlayersDoNotFenceAPresentingMember)
   EXPECT_FALSE(muted_);
 }
 
+// The returning sink is still suspect when its first report arrives.
+TEST_P(PartitionedColdStartTest, ReturningMemberWithTheTimeStartsNoEra) {
+  for (Duration duration = 500ms; duration < 540ms; duration += 3700us) {
+    auto running_nodes = players_;
+    running_nodes.push_back(get_arbiter());
+    const auto restarted_nodes = exclude_nodes(nodes_, running_nodes);
+    cut_links(restarted_nodes, running_nodes, duration);
+    cut_power(restarted_nodes);
+    advance_time(100ms);
+    start_nodes(restarted_nodes);
+    advance_time(duration + 300ms);
+    wait_until_presenting(sinks_);
+    ASSERT_FALSE(muted_) << duration / 1us;
+  }
+}
+
 TEST_P(PartitionedColdStartTest, NewEraReplacesAStalledMemberAndLosesNoCue) {
   cut_power_except({arbiter_});
   cluster_->get_host(arbiter_).pause_process(kPartitionDuration);
