@@ -119,7 +119,7 @@ LocalTime FeedForwarder::find_due_time() const {
   if (!frame || *frame < context_.rig.get_first_open_frame(clock_.to_show_time(context_.now)))
     return kDistantFuture;
   return clock_.to_local_time(get_hold_deadline(context_.rig, *frame)) -
-         std::max(context_.round_trip, kMinPushLead);
+         load_.get_load().cutoff_advance - std::max(context_.round_trip, kMinPushLead);
 }
 
 }  // namespace cuelock
