@@ -17,7 +17,19 @@ constexpr std::size_t kEarlyRepairCount = 2;
 /// More missing records are due to a queue or a late release, not to loss.
 constexpr std::int64_t kMaxLostRecordCount = 8;
 
+SurfaceSet find_on_air_surfaces(const std::vector<SurfaceStatus>& statuses) {
+  SurfaceSet surfaces;
+  for (SurfaceId surface; surface.value < statuses.size(); ++surface) {
+    if (statuses[surface.value].on_air) surfaces.insert(surface);
+  }
+  return surfaces;
+}
+
 }  // namespace
+
+void Presenter::observe_partner_statuses(const std::vector<SurfaceStatus>& statuses) {
+  partner_surfaces_ = find_on_air_surfaces(statuses);
+}
 
 void Presenter::receive_report(const Origin& origin, const PlayerReport& report) {
   // A start has its own queues, which say nothing about the show.
@@ -248,7 +260,10 @@ PairShare Presenter::get_pair_share() const {
   share.sends_early_updates = get_rank(context_.id) > get_rank(partner);
   // The messages of all other sinks queue at the two roles. Either member's permit suffices.
   const auto has_role = [&](NodeId sink) { return sink == round.arbiter || sink == round.witness; };
-  if (has_one_hold_sink && has_role(context_.id) != has_role(partner))
+  if (!has_one_hold_sink || has_role(context_.id) == has_role(partner)) return share;
+  // A sink that lacks the picture of a surface may not get its holds either.
+  const auto surfaces = find_on_air_surfaces(switcher_.get_statuses());
+  if ((has_role(partner) ? partner_surfaces_ - surfaces : surfaces - partner_surfaces_).empty())
     share.hold_sink = has_role(partner) ? context_.id : partner;
   return share;
 }

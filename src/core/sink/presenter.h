@@ -22,6 +22,7 @@ class Presenter {
       : context_(context), log_(log), clock_(clock), load_(load), recorder_(recorder) {}
 
   void receive_report(const Origin& origin, const PlayerReport& report);
+  void observe_partner_statuses(const std::vector<SurfaceStatus>& statuses);
   /// Called when the clock starts or skips. The next four require a running clock.
   void start_ticks();
   /// For the frame log only.
@@ -88,6 +89,8 @@ class Presenter {
   OutputStage outputs_{context_.rig};
 
   VoterSet healthy_voters_;
+  /// Those that have a picture in the partner's last status.
+  SurfaceSet partner_surfaces_;
   ShowFrame open_tick_;
   ShowFrame first_presented_tick_;
   LocalTime tick_start_time_;

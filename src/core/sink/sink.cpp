@@ -31,7 +31,11 @@ void Sink::receive_message(const Origin& origin, const Message& message) {
           [&](const ReleaseRequest& request) { arbiter_.receive_request(origin.node, request); },
           [&](const MemberUpdate& update) { arbiter_.receive_update(origin.node, update); },
           [&](const SinkProbe& probe) { context_.send_message(origin.node, probe); },
-          [&](const SinkStatus& status) { statuses_.receive_status(origin, status, std::nullopt); },
+          [&](const SinkStatus& status) {
+            if (statuses_.receive_status(origin, status, std::nullopt) &&
+                origin.node == context_.rig.get_partner_sink(context_.id))
+              presenter_.observe_partner_statuses(status.surfaces);
+          },
           [&](const OutputReport& report) { statuses_.receive_outputs(origin.node, report); },
           [&](const FeedUpdate& update) {
             lost_release_.observe_update(origin.node, update, release);
