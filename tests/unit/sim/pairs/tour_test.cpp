@@ -12,12 +12,15 @@ constexpr std::size_t kTourConsoleCount = 16;
 constexpr Duration kTourBurstInterval = 500ms;
 /// Per tick: half of what a host can handle.
 constexpr double kMaxFollowerDatagramRate = 416;
+/// Measured on separate virtual machines.
+constexpr Duration kSlowHostPacketCost = 42us;
 
 class TourTest : public PairScenario {
  protected:
-  void start_tour(std::int64_t surface_count = 128, std::int64_t sink_count = 8) {
+  void start_tour(std::int64_t surface_count = 128, std::int64_t sink_count = 8,
+                  Duration packet_cost = 20us) {
     auto profile = kSlowNetwork;
-    profile.packet_cost = read_load_setting("CUELOCK_LOAD_PACKET_US", 20) * 1us;
+    profile.packet_cost = read_load_setting("CUELOCK_LOAD_PACKET_US", packet_cost / 1us) * 1us;
     profile.uses_bundles = true;
     start_cluster(make_rig(5, read_load_setting("CUELOCK_LOAD_SURFACES", surface_count),
                            read_load_setting("CUELOCK_LOAD_SINKS", sink_count)),
@@ -69,6 +72,14 @@ TEST_F(TourTest, StreamAndBursts) {
   EXPECT_EQ(result.unacknowledged_count, 0);
   for (const auto voter : list_followers())
     EXPECT_LT(result.datagram_rates.at(voter), kMaxFollowerDatagramRate);
+}
+
+TEST_F(TourTest, SlowHostsDeferCuesAndBlankNothing) {
+  start_tour(128, 8, kSlowHostPacketCost);
+  const auto result = run_tour("SlowHosts", 1s * read_load_setting("CUELOCK_LOAD_SCALE"));
+  print_datagram_rates(result);
+  EXPECT_EQ(result.blank_count, 0);
+  EXPECT_GE(result.run_rate, 1400);
 }
 
 // A measurement, which takes a minute: run it with --gtest_also_run_disabled_tests.
