@@ -66,6 +66,21 @@ The advance shows no gain here. I kept it because the two runs that had it on re
 - **[Fewer relayed updates between sinks](experiments/fewer-relays.patch).** With jitter, a relayed copy sometimes overtakes the direct one, which counts as a loss, so real sinks always relay. Waiting 8 ms would save 2 to 4% of a sink's packets.
 - **Tolerating two misses per second** instead of five. Stalls of 13 ms then deferred 6.5% of the cues instead of 3.5%.
 
+## Review
+
+A second reading, with the budget forced to 6, 8 and 25 ms in the simulator, found four faults. Each has a test in `request_batcher_test.cpp` or `pacing_test.cpp`.
+
+| Fault | Fix |
+| --- | --- |
+| A leader whose timers fired over 0.5 ms late missed every paced batch, and a request waited until 100 were queued. | It waits for at most two ticks. |
+| The requests of a voter whose clock was ahead waited until their `received_frame`. | Such a request is not paced. |
+| A single cue with a `max_delay_frames` of 0 was refused for the budget alone. | The budget defers it only up to that limit. Behind a deferred cue, or with a large advance, it is still refused. |
+| On a LAN, cues were still deferred over 1 s after a fault, which the timing checks forbid. | There the budget ends at 12 ms. |
+
+`SingleFailureTest` with 4 sinks and a forced budget had no blank tick and no refusal. At 8 ms, 4 of its 62 cases exceeded 90 ms, all with repeated stalls or a flapping rack, by up to 18 ms.
+At 25 ms, one failure took 118 to 134 ms on the slow network, because the `Reschedule` allows the budget too. At 6 ms, 2 of 120 seeds had a fader level one frame late, both at 24 fps; I did not trace them.
+Without forcing, 120 seeds with pairs started pacing 16 times. They have no slow network, so only scenarios reach a constrained sink for long.
+
 ## The long run
 
 The question: does the tour rig keep its promises and its memory for 30 minutes on separate machines, with a fault every minute? One machine cannot run 256 players at this load.

@@ -59,6 +59,7 @@ struct NodeContext {
   }
   void multicast_message(std::span<const NodeId> destinations, Message message,
                          Delivery delivery = Delivery::kUrgent);
+  [[nodiscard]] bool is_on_lan() const { return round_trip <= 1ms; }
   /// `name` must be a string literal.
   void record_event(std::string_view name) { events.push_back(name); }
   void wake_at(LocalTime time) { wake_time = std::min(wake_time, time); }

@@ -54,7 +54,10 @@ void ReleaseCoordinator::count_miss() {
   context_.record_event("cutoff_missed");
   ++miss_count_;
   // Later misses in a row denote an outage, and have their own backoff.
-  if (miss_count_ <= kMaxPacedMissCount) pacer_.observe_miss();
+  if (miss_count_ > kMaxPacedMissCount) return;
+  const bool was_paced = pacer_.get_budget().has_value();
+  pacer_.observe_miss();
+  if (!was_paced && pacer_.get_budget()) context_.record_event("pacing_started");
 }
 
 void ReleaseCoordinator::receive_member_report(const ReleaseReport& report) {

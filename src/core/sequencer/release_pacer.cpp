@@ -22,13 +22,18 @@ constexpr Duration kUndeferredBudget = 12ms;
 }  // namespace
 
 Duration ReleasePacer::get_remaining_budget() const {
-  return (std::max(zero_time_, context_.now) - context_.now) / kDecayDivisor;
+  auto zero_time = zero_time_;
+  // On a LAN the misses are due to a fault, and no cue may be deferred once that has ended.
+  if (context_.is_on_lan())
+    zero_time = std::min(zero_time, miss_time_ + (kUndeferredBudget * kDecayDivisor));
+  return (std::max(zero_time, context_.now) - context_.now) / kDecayDivisor;
 }
 
 void ReleasePacer::observe_miss() {
   if (!context_.rig.has_sink_pairs()) return;
   const auto budget = get_remaining_budget();
   const auto raised = budget + kMinBudgetStep + (budget / kBudgetStepDivisor);
+  miss_time_ = context_.now;
   zero_time_ = context_.now + (std::min(raised, kMaxPacedBudget) * kDecayDivisor);
 }
 

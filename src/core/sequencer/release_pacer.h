@@ -23,6 +23,7 @@ class ReleasePacer {
   [[nodiscard]] Duration get_remaining_budget() const;
 
   const NodeContext& context_;
+  LocalTime miss_time_ = kDistantPast;
   /// The budget decays linearly, and is zero from this time on.
   LocalTime zero_time_ = kDistantPast;
 };

@@ -72,11 +72,14 @@ bool RequestBatcher::is_batch_due(LogIndex release_index, const ClockEstimator& 
   const auto& frame_rate = context_.rig.frame_rate;
   const auto frame = frame_rate.get_frame_at(clock.to_show_time(context_.now));
   const auto frame_start = clock.to_local_time(frame_rate.get_frame_start(frame));
-  if (cutoff_budget && is_paced_batch_due(clock, *cutoff_budget)) return true;
-  // A burst needs more time than a stream, and a single cue causes no queue.
-  if (cutoff_budget && queued_count_ < kMinArrayCount && due_count_ == 0 &&
-      first_queued_time_ < last_batch_time_ + (kIdleTickCount * frame_rate.get_period()))
-    return false;
+  // A voter with a wrong clock must not make its requests wait for their frame.
+  const auto is_ahead = [&](const ForwardedRequests& requests) {
+    return requests.received_frame > frame + 1;
+  };
+  if (cutoff_budget && std::ranges::none_of(queued_requests_, is_ahead)) {
+    if (is_paced_batch_due(clock, *cutoff_budget)) return true;
+    if (awaits_paced_batch()) return false;
+  }
   const auto round_trip = get_round_trip();
   const bool is_forwarded = is_previous_frame_forwarded(clock);
   const auto is_earlier = [&](const ForwardedRequests& requests) {
@@ -127,10 +130,8 @@ bool RequestBatcher::is_paced_batch_due(const ClockEstimator& clock, Duration cu
       std::ranges::min_element(queued_requests_, {}, &ForwardedRequests::received_frame)
           ->received_frame;
   const auto now = clock.to_show_time(context_.now);
-  // The limit keeps a voter with a wrong clock from delaying its own requests.
-  const auto requested_frame =
-      std::min(oldest_frame, rig.frame_rate.get_frame_at(now)) + rig.lead_frames;
-  const auto frame = std::max(rig.get_first_open_frame(now + cutoff_budget), requested_frame);
+  const auto frame =
+      std::max(rig.get_first_open_frame(now + cutoff_budget), oldest_frame + rig.lead_frames);
   // By the second time, the other voters have forwarded their requests for `frame`.
   const auto due_time =
       std::min(rig.get_cutoff(frame) - cutoff_budget - kWakeMargin,
@@ -142,6 +143,16 @@ bool RequestBatcher::is_paced_batch_due(const ClockEstimator& clock, Duration cu
       });
   due_count_ = queued_requests_.size() - later.size();
   return true;
+}
+
+bool RequestBatcher::awaits_paced_batch() {
+  const auto idle_duration = kIdleTickCount * context_.rig.frame_rate.get_period();
+  // A burst needs more time than a stream, and a single cue causes no queue.
+  if (queued_count_ >= kMinArrayCount || due_count_ > 0 ||
+      first_queued_time_ >= last_batch_time_ + idle_duration)
+    return false;
+  // A leader whose timers are later than kWakeMargin misses every paced batch.
+  return !context_.check_deadline(std::max(first_queued_time_, last_batch_time_) + idle_duration);
 }
 
 bool RequestBatcher::is_gap_over() {

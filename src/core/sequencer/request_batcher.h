@@ -37,6 +37,7 @@ class RequestBatcher {
   /// Whether the other voters have had the time to forward the requests of the previous frame.
   [[nodiscard]] bool is_previous_frame_forwarded(const ClockEstimator& clock);
   [[nodiscard]] bool is_paced_batch_due(const ClockEstimator& clock, Duration cutoff_budget);
+  [[nodiscard]] bool awaits_paced_batch();
   [[nodiscard]] bool is_gap_over();
 
   NodeContext& context_;

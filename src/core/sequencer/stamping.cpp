@@ -253,9 +253,9 @@ std::optional<Refusal> stamp_command(const RigChange& /*change*/, StampedRequest
   return std::nullopt;
 }
 
-ShowFrame get_first_releasable_frame(const StampInputs& inputs) {
+ShowFrame get_first_releasable_frame(const StampInputs& inputs, Duration release_budget) {
   return inputs.rig.get_first_open_frame(
-      inputs.now + get_cutoff_budget(inputs.rig, inputs.sink_load, inputs.release_budget));
+      inputs.now + get_cutoff_budget(inputs.rig, inputs.sink_load, release_budget));
 }
 
 void assign_frames(StampedRequest& stamped, ShowFrame received_frame, const StampInputs& inputs) {
@@ -266,16 +266,19 @@ void assign_frames(StampedRequest& stamped, ShowFrame received_frame, const Stam
   if (!is_timed(request)) return;
   stamped.requested_frame = request.at_frame.value_or(
       stamped.received_frame + request.delay_frames.value_or(rig.lead_frames));
-  stamped.assigned_frame = std::max(
-      {stamped.requested_frame,
-       stamped.received_frame + rig.lead_frames + (inputs.sink_load.is_congested ? 1 : 0),
-       get_first_releasable_frame(inputs), inputs.state_machine.get_state().minimum_frame});
+  const auto last_frame = stamped.requested_frame + request.max_delay_frames;
+  // The pacer's budget is a precaution, and no reason for a refusal.
+  stamped.assigned_frame =
+      std::max({stamped.requested_frame,
+                stamped.received_frame + rig.lead_frames + (inputs.sink_load.is_congested ? 1 : 0),
+                get_first_releasable_frame(inputs, Duration()),
+                std::min(get_first_releasable_frame(inputs, inputs.release_budget), last_frame),
+                inputs.state_machine.get_state().minimum_frame});
   // A request that has already waited for a whole lead is not worth the risk of a missed cutoff.
   if (const auto frame = rig.frame_rate.get_frame_at(inputs.now);
       frame > stamped.received_frame + rig.lead_frames) {
-    stamped.assigned_frame = std::max(
-        stamped.assigned_frame,
-        std::min(frame + rig.lead_frames, stamped.requested_frame + request.max_delay_frames));
+    stamped.assigned_frame =
+        std::max(stamped.assigned_frame, std::min(frame + rig.lead_frames, last_frame));
   }
 }
 
@@ -413,7 +416,8 @@ Reschedule make_reschedule(LogIndex release_index, int miss_count, const StampIn
   const auto backoff_frames =
       std::min<std::int64_t>((1 << std::clamp(miss_count - 1, 0, kMaxBackoffExponent)) - 1,
                              inputs.rig.frame_rate.count_frames(kMaxBackoff));
-  Reschedule reschedule{release_index, get_first_releasable_frame(inputs) + backoff_frames,
+  Reschedule reschedule{release_index,
+                        get_first_releasable_frame(inputs, inputs.release_budget) + backoff_frames,
                         inputs.state_machine.get_state().out_of_service | inputs.dark_surfaces};
   reschedule.decision_frame = inputs.rig.frame_rate.get_frame_at(inputs.now);
   DependencyTracker dependencies;

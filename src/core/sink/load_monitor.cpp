@@ -27,7 +27,6 @@ constexpr std::int64_t kMaxUtilizationPercent = 70;
 constexpr std::int64_t kNecessaryMessageCount = 5;
 constexpr std::int64_t kCongestionPercent = 75;
 constexpr Duration kCongestionDuration = 50ms;
-constexpr Duration kMaxLanRoundTrip = 1ms;
 constexpr Duration kConstraintDuration = 10s;
 /// That of virtual machines whose network is a tunnel in user space.
 constexpr Duration kMinConstrainedCost = 40us;
@@ -111,7 +110,7 @@ void LoadMonitor::observe_pacing() {
 }
 
 bool LoadMonitor::is_network_slow() const {
-  return context_.round_trip > kMaxLanRoundTrip || !is_budget_sustainable_;
+  return !context_.is_on_lan() || !is_budget_sustainable_;
 }
 
 bool LoadMonitor::is_constrained() const {

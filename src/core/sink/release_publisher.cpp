@@ -60,9 +60,8 @@ void ReleasePublisher::observe_released_cue(LogPosition release, ShowFrame frame
                                             const SurfaceSet& surfaces) {
   load_.observe_released_cue();
   cue_frame_ = std::min(frame, cue_frame_.value_or(frame));
-  surfaces.visit_members([&](SurfaceId surface) {
-    addressed_releases_[surface.value] = {release, context_.now};
-  });
+  surfaces.visit_members(
+      [&](SurfaceId surface) { addressed_releases_[surface.value] = {release, context_.now}; });
 }
 
 void ReleasePublisher::poll(LogPosition limit, LogPosition release, const ReleaseDecision& decision,
