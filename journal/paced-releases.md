@@ -81,6 +81,9 @@ A second reading, with the budget forced to 6, 8 and 25 ms in the simulator, fou
 At 25 ms, one failure took 118 to 134 ms on the slow network, because the `Reschedule` allows the budget too. At 6 ms, 2 of 120 seeds had a fader level one frame late, both at 24 fps; I did not trace them.
 Without forcing, 120 seeds with pairs started pacing 16 times. They have no slow network, so only scenarios reach a constrained sink for long.
 
+**Lossy racks have a worse tail than before.** With 4 sinks on the slow network and 18 values of `CUELOCK_LOAD_SEED`, a rack that loses 20% of its packets exceeded 90 ms in 4 of 54 runs (at most 104 ms), and in none before.
+At 48 surfaces, one such run took 102 ms instead of 78. The single sink that gets the holds is the likely cause, but I did not trace it. Flapping racks exceeded 90 ms in 14 of 54 runs, and in 12 before. No run had a blank tick or a refusal.
+
 ## The long run
 
 The question: does the tour rig keep its promises and its memory for 30 minutes on separate machines, with a fault every minute? One machine cannot run 256 players at this load.

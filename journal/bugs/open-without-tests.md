@@ -19,3 +19,4 @@ Each was seen rarely or only read, and has no test. Confirmed bugs are in the [k
 | With a flapping rack, the simulator exceeds 90 ms or excludes a healthy sink in 1 or 2 of 90 values of `CUELOCK_LOAD_SEED`. | In the one trace that was read, the flapping sink was excluded late. |
 | With [this experiment](../experiments/fewer-relays.patch), `SoleMemberTest.ReplacementKeepsAMuteAndADrain` counts one more unmuted tick on the excluded sink. | Probably a fenced tick between the end of its isolation and its first message. Not traced. |
 | While the arbiter can send but receives nothing, every other node loses power and restarts. The witness presents again, but stays in doubt, and the timing checks report a blank tick after 3 s. | Seen in the simulator with 2 and 4 sinks, with and without [the rule for returning sinks](returning-sink-loses-its-time.md). Not diagnosed: it may be the limit of an arbiter that is lost with the quorum. |
+| With 4 sinks on a slow network, a rack that loses 20% of its packets delays a cue by up to 104 ms in 4 of 54 simulated runs. | [Measured](../paced-releases.md#review), not traced. |
