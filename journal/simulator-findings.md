@@ -310,6 +310,17 @@ unit test.
 | 710653 | A tick of an outage was displayed late, and judged by the sink's first output after it. | It is judged by the last output before. |
 | 800914 | A cut-off sink "reached" itself as the arbiter and witness of a round that it had not received. | One of the three must have the round. |
 
+| Commit | Default seeds, failed | With one sink, failed |
+| --- | --- | --- |
+| c8a97d8d | 4,500, 6 | 5,250, 0 |
+| d32a8450 | 4,000, 1 | 1,750, 0 |
+| e15303fb | 4,250, 1: seed 807638, the open bug | 1,750, 0 |
+
+The goal of 100,000 seeds on one commit was not reached.
+
+**Mutants.** At 9e06bcc1, 83 of 84 were caught: 50 by a seed and 33 by a scenario. `pair_admit_early` survived the scenarios and 500 seeds, and
+1,500 more at e15303fb. Seed 85 once caught it. It needs a scenario. The control of that run was stopped before its end.
+
 **Speed.** A seed costs 0.6 to 0.8 s, and 0.24 s with one sink, so 100,000 cost about 20 core hours. The profile is flat: the nodes'
 own code takes two thirds, and no function more than 5%. On 28 seeds (17.5 s), mimalloc gained 3%, and a build with a profile and link-time
 optimisation 26%, for two more builds of 8 to 15 core minutes. Neither was kept.
