@@ -283,7 +283,9 @@ class DuplicateRules {
       return evaluate_request(later, show).reason == RefusalReason::kDuplicateGo ||
              has_verb(later.stamped.request, is_panic) || precedes_stop(later);
     };
-    if (can_wait_for_takeover(logged.stamped.request) && uncopied.get_frame() <= frame + window &&
+    // A request with a panic never waits, even if that panic is a copy.
+    if (can_wait_for_takeover(logged.stamped.request) &&
+        !has_verb(logged.stamped.request, is_panic) && uncopied.get_frame() <= frame + window &&
         !precedes_stop(logged) && !has_waiting_request(logged, ends_wait))
       throw Violation("{} was refused although the followed console was silent",
                       describe_request(logged));
