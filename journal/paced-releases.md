@@ -87,3 +87,7 @@ At 48 surfaces, one such run took 102 ms instead of 78. The single sink that get
 ## The long run
 
 The question: does the tour rig keep its promises and its memory for 30 minutes on separate machines, with a fault every minute? One machine cannot run 256 players at this load.
+
+## The released build
+
+The questions: what does the released build achieve on separate machines, with one player per host, and how do a media push and a verification behave when each player has its own disk?

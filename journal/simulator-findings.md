@@ -319,7 +319,7 @@ unit test.
 The goal of 100,000 seeds on one commit was not reached.
 
 **Mutants.** At 9e06bcc1, 83 of 84 were caught: 50 by a seed and 33 by a scenario. `pair_admit_early` survived the scenarios and 500 seeds, and
-1,500 more at e15303fb. Seed 85 once caught it. It needs a scenario. The control of that run was stopped before its end.
+1,500 more at e15303fb. Seed 85 once caught it. `JoiningSinkTest` now catches it. The control of that run was stopped before its end.
 
 **Speed.** A seed costs 0.6 to 0.8 s, and 0.24 s with one sink, so 100,000 cost about 20 core hours. The profile is flat: the nodes'
 own code takes two thirds, and no function more than 5%. On 28 seeds (17.5 s), mimalloc gained 3%, and a build with a profile and link-time

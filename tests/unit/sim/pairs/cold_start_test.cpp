@@ -290,6 +290,28 @@ TEST_F(KnownBugJoiningSinkTest, DoesNotFenceItsCutOffPartnerBeforeItPresents) {
                           "is connected to member " + rig.get_node_name(pair[1]));
 }
 
+using JoiningSinkTest = Scenario;
+
+TEST_F(JoiningSinkTest, WaitsUntilItsAnsweringPartnerHasAssertedTheEpoch) {
+  start_cluster(make_rig(3, 3, 6));
+  const auto& rig = cluster_->get_rig();
+  // The pair with neither role.
+  const auto pair =
+      rig.list_pair_sinks(3 - rig.get_pair(get_arbiter()) - rig.get_pair(get_witness()));
+  // The partner answers the probes, but does not learn of the round that raises the epoch.
+  const auto senders = exclude_nodes(nodes_, players_);
+  drop_messages(senders, {pair[1]}, is_message<ReleaseRequest>, 600ms);
+  drop_messages(senders, {pair[1]}, is_message<MemberUpdate>, 600ms);
+  cut_power({pair[0]});
+  advance_time(300ms);
+  start_nodes({pair[0]});
+  advance_time(290ms);
+  EXPECT_EQ(cluster_->get_sink_round().find_member(pair[0]), nullptr);
+  advance_time(500ms);
+  EXPECT_NE(cluster_->get_sink_round().find_member(pair[0]), nullptr);
+  EXPECT_EQ(blank_count_, 0);
+}
+
 using ErasedPairTest = Scenario;
 
 TEST_F(ErasedPairTest, SinkCannotServeAnotherSurfaceUntilAVoterReturns) {
