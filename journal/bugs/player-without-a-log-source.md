@@ -11,4 +11,5 @@ reaches has them, and any frame that it rendered would be wrong. Only the whole 
 The simulator's checks exempt such a player, but only while it reaches no source. They permitted 500 ms after a source returned, and now
 the usual 250 ms plus two ticks.
 
-**Test.** `KnownBugRecoveryTest.RestartedPlayerNeedsOnlyTheSink` is the strict form.
+**Test.** `KnownBugRecoveryTest.RestartedPlayerNeedsOnlyTheSink` is the strict form. It runs one sink.
+`ErasedPairTest.SinkCannotServeAnotherSurfaceUntilAVoterReturns` shows the blank surface with a pair, and `DisplayChecker` has the same exemption.
