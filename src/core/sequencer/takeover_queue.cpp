@@ -66,7 +66,7 @@ void TakeoverQueue::append_requests(Queue& queue, bool may_wait, const StampInpu
   const auto precedes_stop = [&](const HeldRequest& held) {
     return held.source.received_frame <
                inputs.state_machine.get_state().console_filter.get_stop_frame() &&
-           is_ended_by_panic(held.request);
+           (is_ended_by_panic(held.request) || starts_playback(held.request));
   };
   // The number of requests at the front that precede a copy.
   std::ptrdiff_t passed_count = 0;
