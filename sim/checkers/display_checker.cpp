@@ -127,12 +127,14 @@ void DisplayChecker::check_doubt(NodeId sink) const {
   if (start + kCatchUpTimeout > now || !members_.is_member(sink)) return;
   const auto& round = members_.get_latest_round();
   const NodeList deciders{sink, round.arbiter, round.witness};
-  // Otherwise the round has given the roles to sinks that are cut off from it.
+  // Otherwise they must also reach the voters, which have the round.
   const bool has_round = std::ranges::any_of(deciders, [&](NodeId node) {
     const auto& host = cluster_.get_host(node);
     return host.is_running() && host.get_sink_round().position == round.position;
   });
-  if (has_round && members_.can_end_doubt() && get_fault_end(deciders) + kCatchUpTimeout <= now) {
+  auto connected_nodes = has_round ? NodeList() : cluster_.get_voters();
+  connected_nodes.insert(connected_nodes.end(), deciders.begin(), deciders.end());
+  if (members_.can_end_doubt() && get_fault_end(connected_nodes) + kCatchUpTimeout <= now) {
     throw Violation("{} stays in doubt although it reaches the arbiter and the witness",
                     rig_.get_node_name(sink));
   }
@@ -191,8 +193,11 @@ void DisplayChecker::check_blank(SurfaceId surface, ShowFrame tick, GlobalTime s
         auto nodes = cluster_.get_voters();
         nodes.push_back(sink);
         // The leader ends the picture of such a pair if it does not hear it, so that cues can run.
-        const bool is_dismissed_by_fault =
-            history.dismissal_time > quiet_time_ && start < get_fault_end(nodes) + kCatchUpTimeout;
+        const bool is_presenting_again = history.dismissal_time < history.first_output_time &&
+                                         history.first_output_time <= start && is_presenter(sink);
+        const bool is_dismissed_by_fault = history.dismissal_time > quiet_time_ &&
+                                           !is_presenting_again &&
+                                           start < get_fault_end(nodes) + kCatchUpTimeout;
         return !is_connected(sink) || is_dismissed_by_fault ||
                (excusable_doubt > Duration() && start < history.doubt_start + excusable_doubt &&
                 start < history.doubt_end + kRoundChangeDuration);

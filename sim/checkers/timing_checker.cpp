@@ -1,5 +1,6 @@
 #include "sim/checkers/timing_checker.h"
 
+#include "sequencer/panic_order.h"
 #include "sim/checkers/duplicate_checks.h"
 #include "voter/voter.h"
 #include "wire/message_codec.h"
@@ -46,10 +47,12 @@ bool overlaps_refused_command(const Cluster& cluster, const Attempt& attempt) {
   });
 }
 
-/// Whether a panic was sent while `attempt` was unanswered.
+/// Whether a panic that ends `attempt` was sent while that was unanswered, and is not refused.
 bool overlaps_panic(const Cluster& cluster, const Attempt& attempt) {
   return std::ranges::any_of(cluster.get_attempts(), [&](const Attempt& other) {
-    return other.sent_at > attempt.sent_at && has_verb(other.request, is_panic);
+    return other.sent_at > attempt.sent_at && has_verb(other.request, is_panic) &&
+           (!other.reply || other.reply->status != ReplyStatus::kRefused) &&
+           is_ended_by_panic(attempt.request);
   });
 }
 
