@@ -68,7 +68,7 @@ The waits are deliberate: 3.3 ms for a player's hold deadline, and 15 ms for the
 
 ## Old and new on real processes
 
-[The manual](../docs/results/performance.md#separate-machines) has the figures of the final build. The old cue path ran three times on the same kind of host and
+[Another page](earlier-figures.md#separate-machines) has the figures of the final build. The old cue path ran three times on the same kind of host and
 network, alternating with an earlier build of the new one, at 0 to 1.9% steal time:
 
 | Load | Old: on time, % | Blanks | Sink | New: on time, % | Blanks | Sink |

@@ -46,3 +46,17 @@ or its price.
 - One run per commit seemed enough. Of six runs of the finished code, four had 86 s or more of host stalls, and their
   ratios for a p99 ranged from 0.1 to 1,120, depending on whose turn the stalls hit. Even the two quiet runs gave 1.5 and 0.6
   for an array, because two slow bursts in 100 set the p99.
+
+## On the emulated network
+
+The rows first compared Cuelock's acknowledgement with etcd's delivery, which are different events. They now compare the time at which the
+last player can act. For Cuelock that needed a trace event on the players, because a standby reports its release only with its next record.
+The change costs Cuelock: on loopback, a single cue is acknowledged in under 8 ms, but the standbys get its release only 6 ms before they render.
+
+- etcd does not bind its outgoing connections, so all five members would have shared one emulated host's queue for half of their traffic. Each
+  member has its own user id, and a routing rule selects its source address.
+- Fixed timers of 5/25 and 2/10 ms left the reader to weigh a gap against elections. The comparison now selects the shortest timers without more elections than Cuelock.
+  In a rehearsal, 2/10 and 3/15 caused 10,800 and 4,000 per hour on the slow network, and 2/10 caused 570 on loopback.
+- Six of nine runs of the fault row on the 32-core machine failed, four during heavy steal time, and three of them visibly because a write had not succeeded after 500 attempts. Each attempt had 50 ms, and a backlog of
+  puts takes etcd over 100 ms, so the retries probably sustained the overload. The timeout now doubles. The first guess, a wrong firewall rule, did not reproduce.
+- The second full run with all decode loads at the start of the tick was dropped to save time. The remaining one spreads them as Cuelock's players do.

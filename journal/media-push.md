@@ -3,7 +3,7 @@
 **Problem.** Counted from the manual, replacing three clips on 102 hosts took about 305 commands. Staging three clips dropped all others,
 each host needed the source beside the installed copy, and each host allocated its own asset indexes. The target: 96 players have a 2 GB
 update within twice the time of one copy, while cues stay on time. [Media transfer](../docs/internals/media-transfer.md) describes the
-result, and [the results page](../docs/results/media-push.md) has the figures.
+result, and [the results page](earlier-figures.md#media-push) has the figures.
 
 ## Topology
 

@@ -61,7 +61,7 @@ rotation. A page is therefore kept once rotation has removed any of its ticks.
 
 ## Later measurements
 
-Single runs with no GPU: the first on [a 32-core VM](../docs/results/performance.md), the others on a shared 8-core VM.
+Single runs with no GPU: the first on [a 32-core VM](earlier-figures.md), the others on a shared 8-core VM.
 
 | Measurement | Result | Command |
 | --- | --- | --- |

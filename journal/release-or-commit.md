@@ -26,7 +26,7 @@ It builds no snapshots, because those depend on `Outcome` entries. That slightly
 48 surfaces, 5 voters, 60 fps and a 3-frame lead, with the tools of
 [tradeoff-measurement.patch](experiments/tradeoff-measurement.patch). Real processes ran on one
 8-core virtual machine, alternating, three times each. The runs are short and the machine was not
-fully idle, so compare the columns with each other, not with `docs/results/performance.md`.
+fully idle, so compare the columns with each other, not with the [earlier figures](earlier-figures.md).
 
 - A *late cue* was acknowledged for a frame in which at least one surface did not render it.
 - A *split tick* has surfaces whose most advanced records differ in cue sequence.

@@ -42,7 +42,7 @@ clients sent single cues and occasional arrays of 200, and retried until each an
 The remaining question: do clocks lock and does the lead hold when the on-air players are on another
 kernel than the sink? That takes three machines, of 8 AMD EPYC cores each: the voters; the sink and the
 standbys; the on-air players and the client. The round trip was 3.0 ms at p50 and 6.3 ms at p99, at MTU
-1500. [Performance](../docs/results/performance.md#separate-machines) has the result: 1% of burst cues were
+1500. [Another page](earlier-figures.md#separate-machines) has the result: 1% of burst cues were
 deferred, not 60%. The workload and the machines differ from the first run, so the projection's share of
 that gain is not isolated.
 

@@ -50,7 +50,7 @@ Undoing a spreadsheet's conversions was rejected. `01.Mai` may have been `1.5`, 
 
 `scripts/bench show_load [--show-cues N]` imports and loads a generated sheet while 20 cues/s run, then
 goes to its last cue and exports it. A show has at most 100,000 cues. These figures are from
-[one 32-core virtual machine](../docs/results/performance.md) that also ran all nodes of a 48-surface rig. Times are the
+[one 32-core virtual machine](earlier-figures.md) that also ran all nodes of a 48-surface rig. Times are the
 worst of 3 trials.
 
 | | 30,000 cues | 100,000 cues |

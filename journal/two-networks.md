@@ -22,7 +22,7 @@ The state machines and the stored formats are unchanged. The simulator routes me
 
 ## What the copies cost
 
-48 surfaces, one sink, 200 cues/s for 10 s; three runs each on 32 quiet cores. [The results](../docs/results/slow-network.md#two-networks) have every row.
+48 surfaces, one sink, 200 cues/s for 10 s; three runs each on 32 quiet cores. [The results](earlier-figures.md#two-networks) have every row.
 
 | On the emulated LAN | Sink's packets per s | Sink's CPU, % of a core |
 | --- | --- | --- |

@@ -17,7 +17,7 @@ Voters and the sink grew by about 15 MiB, which led to the [spill file](spill-fi
 A fourth run used 8 cores and a real disk, because that host had far less steal time. It had 101 defective ticks
 against 3,418, and none fell in a cut. So a quiet host matters more than cores, and the cuts do not cause stalls by themselves.
 
-Another run was lost when its machine was shut down. [The published run](../docs/results/performance.md#a-whole-night) repeats the fourth on the
+Another run was lost when its machine was shut down. [The published run](earlier-figures.md#a-whole-night) repeats the fourth on the
 finished code.
 
 ## An interval of stalls
