@@ -28,3 +28,11 @@ unacknowledged cues. The same rehearsal showed that pairs had nearly doubled the
 The machine is virtual, and its host is not always quiet. With the pacing, the load at 40 µs per packet was 87% on time without a blank at 0.2% steal time. Three minutes earlier, at 17%, it was
 7% on time, with 572 blanks and 783 unacknowledged cues. At about 4%, 1,400 cues/s at 20 µs fell from 99.6 to 80%. Before that, when the cores waited for the host
 40% of the time, no run finished. So every published row has its steal time.
+
+In the published run, the host became noisy for the last five minutes, and there was no time to repeat them. So the gap on loopback, the phases of a stream and the verification of media have no quiet
+figure at that commit. In the rehearsal, a cue of a stream was latched after 11.9 ms, on all players after 26.7 and acknowledged after 26.0 (p50; limits 5.5, 6.7 and 9.1).
+
+## What the pacing gained and cost
+
+Against the rehearsal, the published run has no collapse at 40 µs per packet. But 1,400 cues/s at 20 µs fell from at least 99.98 to between 99.46 and 99.83% on time, 14,000 cues/s from at least 98.85 to as little as 89%,
+and a burst of six arrays was latched after 17.8 instead of 15.4 ms. These are two machines of one kind, not alternating runs.
