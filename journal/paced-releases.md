@@ -88,6 +88,18 @@ At 48 surfaces, one such run took 102 ms instead of 78. The single sink that get
 
 The question: does the tour rig keep its promises and its memory for 30 minutes on separate machines, with a fault every minute? One machine cannot run 256 players at this load.
 
+**It does not.** The [figures](../docs/results/separate-machines.md#128-surfaces) are far worse than the runs of 10 s above, which had no defective tick. Those machines had up to 9% steal time; these had 22% on a voter and 14 and 9% on two sinks, over the whole run.
+There were 16,289 exclusions, 153 elections and 36,979 rounds, and the pair of those two sinks had one member for 790 of 1,870 s. The first minute had no fault and 65 defective ticks, so the faults are not the main cause.
+The verifier also calls the recording incomplete, because 970 acknowledged cues fell on ticks that it does not count as presented. I did not examine those ticks, or look for what grows in the voters and sinks; a voter's filter of request ids explains 0.35 MB per minute.
+
 ## The released build
 
 The questions: what does the released build achieve on separate machines, with one player per host, and how do a media push and a verification behave when each player has its own disk?
+
+The [figures](../docs/results/separate-machines.md) come from the machines of the long run and 33 more. They were the worst set so far: in the runs of 128 surfaces, one voter lost over 60% of its CPU time. I did not draw another set, and did not run the previous build on this one.
+
+- **Exclusions and takeovers are still frequent:** 0.4 to 3 exclusions a second at 48 surfaces, and 5 to 10 at 128.
+- **One slow sink paces the whole rig.** In the stream that had 4% on time, one sink had 20% steal time and there were 60 exclusions. Each readmission costs a miss, and the misses keep the budget high. [Keeping it out](sink-exclusion.md#keeping-a-bad-sink-out-rejected) costs blank ticks.
+- **The faults did blank ticks,** unlike in the simulator: 11 ticks at the cut of a sink, 4 at a one-way cut, and 5 at the cut of a rack. I have no trace of them.
+- **The media push took 9 times one copy.** Plain copies to two of the busiest voters were as fast as to a player, 8 s per GB, so no single link explains it. Each host of the chain receives and sends at once, beside its node. I did not isolate the cause.
+- My control for the verification is void: all 96 players were still verifying their new version during it. It had 47% on time.

@@ -20,3 +20,6 @@ Each was seen rarely or only read, and has no test. Confirmed bugs are in the [k
 | With [this experiment](../experiments/fewer-relays.patch), `SoleMemberTest.ReplacementKeepsAMuteAndADrain` counts one more unmuted tick on the excluded sink. | Probably a fenced tick between the end of its isolation and its first message. Not traced. |
 | While the arbiter can send but receives nothing, every other node loses power and restarts. The witness presents again, but stays in doubt, and the timing checks report a blank tick after 3 s. | Seen in the simulator with 2 and 4 sinks, with and without [the rule for returning sinks](returning-sink-loses-its-time.md). Not diagnosed: it may be the limit of an arbiter that is lost with the quorum. |
 | With 4 sinks on a slow network, a rack that loses 20% of its packets delays a cue by up to 104 ms in 4 of 54 simulated runs. | [Measured](../paced-releases.md#review), not traced. |
+| A fader level is one frame late at 24 fps, with no recent fault. | Seed 2001043 at 165750c6, one of 2 failures in 7,000. Forced pacing shows the same, so pacing probably causes it. |
+| Two members start a tick 9.75 ms apart, at 24 fps with six sinks. | Seed 2003777 at 165750c6. An earlier fix for such a drift rested on an inferred cause. |
+| If the quorum is lost just after the exclusion of a whole pair is appended, `verify` counts that pair as blank although it presents. | Read. `list_abandoning_rounds` includes the uncommitted end of the log. |
