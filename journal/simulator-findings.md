@@ -315,8 +315,13 @@ unit test.
 | c8a97d8d | 4,500, 6 | 5,250, 0 |
 | d32a8450 | 4,000, 1 | 1,750, 0 |
 | e15303fb | 4,250, 1: seed 807638, the open bug | 1,750, 0 |
+| 165750c6 | 7,000, 2: [not diagnosed](bugs/open-without-tests.md) | |
 
 The goal of 100,000 seeds on one commit was not reached.
+
+A second reader found three of the checkers' new exemptions too wide, and they are narrower now: an optional pair is excused only until it presents again, a panic only if it is not refused and ends the request,
+and doubt in an unknown round only while the sinks cannot reach the voters. The rule for backfill exempts a bug that is [listed](../docs/known-issues.md#failures). That reader also found that a waiting GO with a copied panic had begun to
+survive a later Stop. The earlier condition is back, without a test.
 
 **Mutants.** At 9e06bcc1, 83 of 84 were caught: 50 by a seed and 33 by a scenario. `pair_admit_early` survived the scenarios and 500 seeds, and
 1,500 more at e15303fb. Seed 85 once caught it. `JoiningSinkTest` now catches it. The control of that run was stopped before its end.
