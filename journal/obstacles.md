@@ -19,6 +19,7 @@ Each row names a missed target and the measurement that shows why. The figures a
 | Loopback no worse | A pair adds the hops to the arbiter and the witness: 5.4 ms against 3.2 with one sink, and 2.9 before. |
 | Tests in 12 minutes | The system tests need the machine alone for 7 minutes, and the other stages take 5 to 8 before them. |
 | 100,000 seeds on one commit | A seed costs 0.8 s, so they need 22 core hours, and the profile is flat. About 1 in 3,500 still fails. |
+| The order of all input in a short stall | Input behind the first 4 KiB of a connection or 64 KiB of a port is not sorted. Reading on [delays the other consoles](bugs/short-stall-reorders-mixed-inputs.md): by 110 to 358 ms with a limit of 1,024 datagrams alone, against 24 to 116. |
 | A canvas reads only its region | The manifest has hashes of whole chunks only, so the first play must read those: 2.5 MB against 0.11 MB afterwards. |
 
 ## Missed without a known obstacle
