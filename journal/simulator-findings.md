@@ -325,6 +325,7 @@ survive a later Stop. The earlier condition is back, without a test.
 
 **Mutants.** At 9e06bcc1, 83 of 84 were caught: 50 by a seed and 33 by a scenario. `pair_admit_early` survived the scenarios and 500 seeds, and
 1,500 more at e15303fb. Seed 85 once caught it. `JoiningSinkTest` now catches it. The control of that run was stopped before its end.
+At 2272d280, a run was stopped after 8 minutes: 78 were caught, none had survived, and 6 had not finished.
 
 **Speed.** A seed costs 0.6 to 0.8 s, and 0.24 s with one sink, so 100,000 cost about 20 core hours. The profile is flat: the nodes'
 own code takes two thirds, and no function more than 5%. On 28 seeds (17.5 s), mimalloc gained 3%, and a build with a profile and link-time
